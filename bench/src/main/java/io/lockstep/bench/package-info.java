@@ -1,0 +1,2 @@
+/** The Nestmarket benchmark. */
+package io.lockstep.bench;

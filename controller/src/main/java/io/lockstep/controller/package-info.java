@@ -1,0 +1,2 @@
+/** Catalog, placement and the chain of cuts. */
+package io.lockstep.controller;

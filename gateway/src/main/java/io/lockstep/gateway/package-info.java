@@ -1,0 +1,2 @@
+/** Sessions, tokens and statement routing. */
+package io.lockstep.gateway;

@@ -1,0 +1,2 @@
+/** PostgreSQL framing and conversation. */
+package io.lockstep.pgwire;

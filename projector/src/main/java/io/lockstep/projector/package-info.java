@@ -1,0 +1,2 @@
+/** Incremental view maintenance. */
+package io.lockstep.projector;

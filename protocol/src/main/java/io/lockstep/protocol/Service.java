@@ -1,0 +1,37 @@
+package io.lockstep.protocol;
+
+import io.lockstep.runtime.Address;
+
+/** The well-known endpoints of a node. Services that share the write-ahead log share lane 0. */
+public enum Service {
+    REPLICATION(0, 1),
+    CONTROLLER(0, 2),
+    CLUSTER_FEED(0, 3),
+    SHARD(0, 4),
+    PROJECTOR(1, 5),
+    VIEW(2, 6),
+    /** Bound on every lane, so that forwarded reads use every event loop. */
+    VIEW_READ(2, 7),
+    GATEWAY(2, 8),
+    AUDIT(3, 9);
+
+    private final int lane;
+    private final int endpointId;
+
+    Service(int lane, int endpointId) {
+        this.lane = lane;
+        this.endpointId = endpointId;
+    }
+
+    public int lane() {
+        return lane;
+    }
+
+    public Address addressOn(int nodeId) {
+        return addressOn(nodeId, lane);
+    }
+
+    public Address addressOn(int nodeId, int targetLane) {
+        return new Address(nodeId, targetLane, endpointId);
+    }
+}

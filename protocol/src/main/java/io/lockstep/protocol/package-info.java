@@ -1,0 +1,2 @@
+/** Messages between roles, and the clients that send them. */
+package io.lockstep.protocol;

@@ -1,0 +1,2 @@
+/** Consensus, the shared write-ahead log and the restart rule. */
+package io.lockstep.replication;

@@ -1,0 +1,28 @@
+package io.lockstep.runtime;
+
+import io.netty.buffer.ByteBuf;
+
+/** A client's byte stream. Its methods are called on the event loop of its lane. */
+public interface Connection {
+    int lane();
+
+    ByteBuf allocate(int initialCapacity);
+
+    /** Sends and releases {@code bytes}. Each call costs a system call. */
+    void write(ByteBuf bytes);
+
+    /** Returns false while the client has not drained earlier writes. */
+    boolean isWritable();
+
+    void setReading(boolean enabled);
+
+    boolean isLoopback();
+
+    boolean supportsTls();
+
+    /** Treats all bytes after the earlier writes as TLS, with this side as the server. */
+    void startTls();
+
+    /** Closes after sending the earlier writes, as far as the client accepts them. */
+    void close();
+}

@@ -1,0 +1,35 @@
+package io.lockstep.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread of control, with its clock and randomness. Only {@link #execute} and the clocks may be called from
+ * another thread. An exception that escapes a task stops the node.
+ */
+public interface EventLoop extends Executor {
+    /** Returns monotonic time. Safety never depends on it. */
+    long nowNanos();
+
+    /** Returns microseconds since the Unix epoch. It may jump in either direction. */
+    long wallClockMicros();
+
+    RandomGenerator random();
+
+    /** Queues {@code task}. Tasks from one thread run in order; pending IO gets a turn before a requeued task. */
+    @Override
+    void execute(Runnable task);
+
+    /** Runs {@code task} once after the events of the current iteration, to flush what they batched. */
+    void executeAfterEvents(Runnable task);
+
+    Cancellable schedule(long delayNanos, Runnable task);
+
+    /**
+     * Runs blocking {@code work} on another thread, then one callback on this loop. Several calls may run concurrently
+     * and complete in any order. {@code work} must not wait for a loop or for other blocking work.
+     */
+    <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure);
+}

@@ -1,0 +1,7 @@
+package io.lockstep.runtime;
+
+/**
+ * Marks a public record that can be sent between endpoints. A local delivery passes the reference, so neither side may
+ * mutate a message or its arrays. {@link io.lockstep.runtime.codec.Codec} lists the component types allowed.
+ */
+public interface Message {}

@@ -1,0 +1,2 @@
+/** Table rows, transactions and change streams. */
+package io.lockstep.shard;

@@ -1,0 +1,2 @@
+/** Parser adapter, catalog, analyzer, planner, expressions and the batch executor. */
+package io.lockstep.sql;

@@ -1,0 +1,30 @@
+package io.lockstep.storage;
+
+/** A sorted map with no log of its own: a crash keeps a prefix of the batches, at least up to the last flush. */
+public interface StateStore extends StateReader, AutoCloseable {
+    /** Returns an empty batch, for use by one thread at a time. An unwritten batch needs no clean-up. */
+    Batch newBatch();
+
+    StateSnapshot openSnapshot();
+
+    /** Blocks until every batch written before the call is durable. */
+    void flush();
+
+    @Override
+    void close();
+
+    /** Changes that apply atomically and in order. */
+    interface Batch {
+        void put(byte[] key, byte[] value);
+
+        void delete(byte[] key);
+
+        /** Deletes the keys in {@code [from, to)}. */
+        void deleteRange(byte[] from, byte[] to);
+
+        long sizeBytes();
+
+        /** Applies the changes, and may block. The batch cannot be used again. */
+        void write();
+    }
+}

@@ -1,0 +1,18 @@
+package io.lockstep.storage;
+
+import java.util.List;
+
+/** The named state stores of one node, which share one memory budget. Thread-safe and blocking. */
+public interface StateStoreFactory {
+    /**
+     * Opens {@code name}, creating it if needed. A store has a fixed cost, so a role opens one and prefixes its keys.
+     *
+     * @throws StorageException if the store is corrupt
+     */
+    StateStore open(String name);
+
+    List<String> listNames();
+
+    /** Deletes a store that is not open. */
+    void delete(String name);
+}

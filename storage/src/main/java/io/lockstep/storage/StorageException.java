@@ -1,0 +1,15 @@
+package io.lockstep.storage;
+
+/** Reports an IO failure or a checksum mismatch in a state store. */
+public final class StorageException extends RuntimeException {
+    private final boolean corruption;
+
+    public StorageException(String message, boolean corruption, Throwable cause) {
+        super(message, cause);
+        this.corruption = corruption;
+    }
+
+    public boolean isCorruption() {
+        return corruption;
+    }
+}

@@ -1,0 +1,2 @@
+/** Row and key encodings, and the state store. */
+package io.lockstep.storage;

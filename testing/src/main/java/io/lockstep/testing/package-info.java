@@ -1,0 +1,2 @@
+/** Whole-cluster simulation, integration, differential and fault tests. */
+package io.lockstep.testing;

@@ -1,0 +1,2 @@
+/** The readable indexes of views. */
+package io.lockstep.view;
