@@ -1,0 +1,128 @@
+package io.lockstep.runtime.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** A growable byte array. Fixed-width numbers are big-endian; variable-length numbers are LEB128. */
+public final class ByteWriter {
+    static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] array;
+    private int size;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int initialCapacity) {
+        array = new byte[initialCapacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the backing array, which a later write may replace. */
+    public byte[] array() {
+        return array;
+    }
+
+    /** Returns the backing array with room for {@code byteCount} more bytes; follow with {@link #setSize}. */
+    public byte[] reserve(int byteCount) {
+        if (byteCount > array.length - size) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
+        }
+        return array;
+    }
+
+    public void setSize(int newSize) {
+        size = Objects.checkIndex(newSize, array.length + 1);
+    }
+
+    public void reset() {
+        size = 0;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, size);
+    }
+
+    public void writeByte(int value) {
+        reserve(1)[size] = (byte) value;
+        size++;
+    }
+
+    public void writeBoolean(boolean value) {
+        writeByte(value ? 1 : 0);
+    }
+
+    public void writeShort(int value) {
+        SHORTS.set(reserve(Short.BYTES), size, (short) value);
+        size += Short.BYTES;
+    }
+
+    public void writeInt(int value) {
+        INTS.set(reserve(Integer.BYTES), size, value);
+        size += Integer.BYTES;
+    }
+
+    /** Overwrites four bytes, typically a length that was unknown when it was written. */
+    public void setInt(int offset, int value) {
+        INTS.set(array, offset, value);
+    }
+
+    public void writeLong(long value) {
+        LONGS.set(reserve(Long.BYTES), size, value);
+        size += Long.BYTES;
+    }
+
+    /** Writes {@code value} as unsigned, so a negative value takes five bytes. */
+    public void writeVarInt(int value) {
+        writeVarLong(Integer.toUnsignedLong(value));
+    }
+
+    /** Writes {@code value} as unsigned, so a negative value takes ten bytes. */
+    public void writeVarLong(long value) {
+        byte[] target = reserve(MAX_VARINT_BYTES);
+        int offset = size;
+        long remaining = value;
+        while ((remaining & ~0x7FL) != 0) {
+            target[offset++] = (byte) (remaining | 0x80);
+            remaining >>>= 7;
+        }
+        target[offset++] = (byte) remaining;
+        size = offset;
+    }
+
+    /** Writes {@code value} in zigzag form, which is short for small magnitudes. */
+    public void writeSignedVarLong(long value) {
+        writeVarLong((value << 1) ^ (value >> 63));
+    }
+
+    public void writeBytes(byte[] bytes) {
+        writeBytes(bytes, 0, bytes.length);
+    }
+
+    public void writeBytes(byte[] bytes, int offset, int length) {
+        System.arraycopy(bytes, offset, reserve(length), size, length);
+        size += length;
+    }
+
+    public void writeLengthPrefixed(byte[] bytes) {
+        writeVarInt(bytes.length);
+        writeBytes(bytes);
+    }
+
+    /** Writes length-prefixed UTF-8. */
+    public void writeString(String value) {
+        writeLengthPrefixed(value.getBytes(UTF_8));
+    }
+}
