@@ -1,0 +1,92 @@
+package io.lockstep.replication;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** This node's replica of one Raft group. Call it on lane 0; calls from state machine callbacks are allowed. */
+public interface ReplicatedGroup {
+    int NO_LEADER = -1;
+
+    /** Returns true from {@link StateMachine#onLeadershipGained} until {@link StateMachine#onLeadershipLost}. */
+    boolean isLeader();
+
+    /** Returns the node that is believed to lead, or {@link #NO_LEADER}. */
+    int leaderId();
+
+    long term();
+
+    /** Returns the last entry passed to the state machine. It is committed. */
+    LogPosition appliedPosition();
+
+    /** Returns the last entry of the log, which may be uncommitted. */
+    LogPosition lastPosition();
+
+    /**
+     * Appends a non-empty command without waiting for earlier ones. Requires {@link #isLeader}. All proposals of one
+     * loop iteration share one fsync and one message per peer. Nothing is applied within the call.
+     */
+    LogPosition propose(byte[] payload);
+
+    /**
+     * Confirms leadership with a quorum (ReadIndex); the calls of one loop iteration share one round trip. On a replica
+     * that does not lead, it fails within the call.
+     */
+    void readIndex(ReadIndexCallback callback);
+
+    /**
+     * Tells this replica that {@code position} is committed, as a cut proves. Works without a leader and during
+     * recovery. If the replica holds that entry, it applies the log up to it and {@link #readEntries} may read it.
+     *
+     * @return whether the log holds, or has already discarded, that entry
+     */
+    boolean markCommitted(LogPosition position);
+
+    /** Returns the highest index known to be committed and held by this replica. */
+    long commitIndex();
+
+    /** Returns the lowest index that {@link #readEntries} can return. */
+    long firstRetainedIndex();
+
+    /**
+     * Reads a prefix of the committed entries {@code [fromIndex, toIndex]}: at least one, then up to about {@code
+     * maxBytes}. The callback runs within the call for entries in memory, and later for those on disk. It receives an
+     * empty list if {@code fromIndex} is below {@link #firstRetainedIndex} or above {@link #commitIndex}.
+     */
+    void readEntries(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+
+    /**
+     * Reports that the state up to {@code index} survives a crash. Later entries are never discarded, so report it
+     * every few seconds, also for a group that has applied only no-ops.
+     */
+    void setDurableAppliedIndex(long index);
+
+    /** Keeps the entries from {@code index} on, until the shared log exceeds its size limit. Initially none is kept. */
+    void setRetentionIndex(long index);
+
+    /** Returns the latest membership known to be committed. */
+    Membership membership();
+
+    /**
+     * Moves the membership toward {@code voters}, one node at a time: add as learner, catch up, promote, remove. A
+     * leader outside the target transfers its leadership. Ignored unless this replica leads, and forgotten when it
+     * stops leading, so repeat the call until {@link #membership} is stable with these voters.
+     */
+    void setTargetVoters(List<Integer> voters);
+
+    /**
+     * Hands leadership to the voter {@code nodeId}; {@link StateMachine#onLeadershipLost} runs within the call. Ignored
+     * unless this replica leads and that voter is responsive and has caught up.
+     */
+    void transferLeadership(int nodeId);
+
+    /** Returns whether the restart rule is satisfied and the replica has applied what a leader reported committed. */
+    boolean isCaughtUp();
+
+    /** Receives the outcome of {@link #readIndex}. */
+    interface ReadIndexCallback {
+        /** The state machine, now at {@code appliedPosition}, includes every entry committed before the request. */
+        void onConfirmed(LogPosition appliedPosition);
+
+        void onNotLeader();
+    }
+}

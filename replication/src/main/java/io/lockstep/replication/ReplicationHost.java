@@ -1,0 +1,31 @@
+package io.lockstep.replication;
+
+import java.util.List;
+
+/** The replicas of one node, which share a write-ahead log. Call it on lane 0, except where noted. */
+public interface ReplicationHost {
+    /**
+     * Starts this node's replica of a group, from its stored log if there is one. No callback runs within the call.
+     *
+     * @param knownVoters a voter set that the group has or once had, never the target of a membership change: if all
+     *     these nodes have empty logs, they create the group. It excludes this node when this node is joining.
+     * @param appliedPosition the last entry that the durable state of {@code stateMachine} includes
+     */
+    ReplicatedGroup addGroup(
+            int groupId, List<Integer> knownVoters, LogPosition appliedPosition, StateMachine stateMachine);
+
+    /**
+     * Stops a replica, if it was added, and deletes its log. Call it only after a committed, {@linkplain
+     * Membership#isStable stable} membership excludes this node.
+     */
+    void removeGroup(int groupId);
+
+    /** Returns the groups that have a log here. Add or remove each one, or its log is retained forever. */
+    List<Integer> listStoredGroupIds();
+
+    /** Returns false while the disk lags or is almost full. Refuse client writes then; {@code propose} never does. */
+    boolean hasWriteCapacity();
+
+    /** Returns whether every added group {@linkplain ReplicatedGroup#isCaughtUp has caught up}. Thread-safe. */
+    boolean isCaughtUp();
+}

@@ -1,0 +1,33 @@
+package io.lockstep.replication;
+
+/** The replicated state of one group. Every method is called on lane 0, and every callback must run there. */
+public interface StateMachine {
+    /**
+     * Applies the next committed entry. Entries without a {@linkplain LogEntry#isCommand command} are passed too, so
+     * indexes have no gaps. Store the entry's position atomically with the state.
+     */
+    void apply(LogEntry entry);
+
+    /** Returns false to suspend {@link #apply} while the state store lags. It is polled again within one tick. */
+    default boolean canApply() {
+        return true;
+    }
+
+    /** Signals that this replica leads and has applied its whole log, so it may propose. A term may repeat. */
+    void onLeadershipGained(long term);
+
+    /**
+     * Ends the right to propose. An outstanding proposal has committed if and only if an entry with its term and index
+     * is applied, here or on another replica.
+     */
+    void onLeadershipLost();
+
+    /** Pins the state as of the last applied entry, for a replica that is behind the retained log. */
+    SnapshotReader openSnapshot();
+
+    /**
+     * Discards the state and starts to replace it with a snapshot at {@code position}. Until the writer finishes, a
+     * restart must find either the old state or an empty one at {@link LogPosition#ZERO}.
+     */
+    SnapshotWriter installSnapshot(LogPosition position);
+}
