@@ -1,0 +1,200 @@
+package io.lockstep.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.lockstep.runtime.codec.ByteWriter;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes SQL values so that unsigned byte order is SQL order and equal values of one Java type give equal bytes
+ * ({@code 1.0} and {@code 1.00}, {@code 0.0} and {@code -0.0}). No encoded value is a prefix of another, so a composite
+ * key is a concatenation. Keys lose information and are never decoded.
+ *
+ * <p>A value is a tag and a payload. A descending value has all its bytes inverted. No tag is 0x00 or 0xFF.
+ */
+public final class KeyCodec {
+    private static final int NULL_FIRST = 0x01;
+    private static final int ARRAY_END = 0x02;
+    private static final int FALSE = 0x10;
+    private static final int TRUE = 0x11;
+    /** An integer of n significant bytes has this tag plus n, or minus n if it is negative. */
+    private static final int INTEGER_ZERO = 0x20;
+
+    private static final int DOUBLE = 0x30;
+    /** A decimal has this tag plus its signum. */
+    private static final int DECIMAL_ZERO = 0x32;
+
+    private static final int UUID_TAG = 0x34;
+    private static final int STRING = 0x35;
+    private static final int ARRAY = 0x36;
+    private static final int NULL_LAST = 0xFE;
+    private static final int TERMINATOR = 0x00;
+    private static final int ESCAPE = 0x01;
+
+    private KeyCodec() {}
+
+    /** Encodes {@code values} ascending with nulls last. */
+    public static byte[] encode(@Nullable Object... values) {
+        ByteWriter output = new ByteWriter(32);
+        for (Object value : values) {
+            writeValue(output, value);
+        }
+        return output.toByteArray();
+    }
+
+    /** Encodes the given {@code columns} of {@code row} ascending with nulls last. */
+    public static byte[] encodeColumns(@Nullable Object[] row, int[] columns) {
+        ByteWriter output = new ByteWriter(32);
+        for (int column : columns) {
+            writeValue(output, row[column]);
+        }
+        return output.toByteArray();
+    }
+
+    public static byte[] encodeValue(@Nullable Object value) {
+        ByteWriter output = new ByteWriter(16);
+        writeValue(output, value);
+        return output.toByteArray();
+    }
+
+    public static void writeValue(ByteWriter output, @Nullable Object value, boolean descending, boolean nullsFirst) {
+        if (value == null) {
+            output.writeByte(nullsFirst ? NULL_FIRST : NULL_LAST);
+            return;
+        }
+        int start = output.size();
+        writeValue(output, value);
+        if (descending) {
+            invertFrom(output, start);
+        }
+    }
+
+    /** Appends {@code value} ascending with nulls last. */
+    public static void writeValue(ByteWriter output, @Nullable Object value) {
+        if (value instanceof Long integer) {
+            writeLong(output, integer);
+        } else {
+            writeOtherValue(output, value);
+        }
+    }
+
+    private static void writeOtherValue(ByteWriter output, @Nullable Object value) {
+        switch (value) {
+            case null -> output.writeByte(NULL_LAST);
+            case String text -> writeString(output, text.getBytes(UTF_8));
+            case byte[] bytes -> writeString(output, bytes);
+            case Boolean flag -> output.writeByte(flag ? TRUE : FALSE);
+            case BigDecimal decimal -> writeDecimal(output, decimal);
+            case Double number -> {
+                // Adding 0.0 turns -0.0 into 0.0.
+                long bits = Double.doubleToLongBits(number + 0.0);
+                output.writeByte(DOUBLE);
+                output.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
+            }
+            case UUID uuid -> {
+                output.writeByte(UUID_TAG);
+                output.writeLong(uuid.getMostSignificantBits());
+                output.writeLong(uuid.getLeastSignificantBits());
+            }
+            case List<?> elements -> {
+                output.writeByte(ARRAY);
+                elements.forEach(element -> writeValue(output, element));
+                output.writeByte(ARRAY_END);
+            }
+            default ->
+                throw new IllegalArgumentException(
+                        "not a SQL value: " + value.getClass().getName());
+        }
+    }
+
+    public static void writeLong(ByteWriter output, long value) {
+        long magnitude = value < 0 ? ~value | 1 : value;
+        int byteCount = (Long.SIZE + 7 - Long.numberOfLeadingZeros(magnitude)) / Byte.SIZE;
+        output.writeByte(value < 0 ? INTEGER_ZERO - byteCount : INTEGER_ZERO + byteCount);
+        RowCodec.writeLowBytes(output, value, byteCount);
+    }
+
+    private static void writeString(ByteWriter output, byte[] bytes) {
+        output.writeByte(STRING);
+        for (byte next : bytes) {
+            if (next == TERMINATOR || next == ESCAPE) {
+                output.writeByte(ESCAPE);
+                output.writeByte(next + 1);
+            } else {
+                output.writeByte(next);
+            }
+        }
+        output.writeByte(TERMINATOR);
+    }
+
+    /** Writes the decimal exponent and then the significant digits, both inverted for a negative value. */
+    private static void writeDecimal(ByteWriter output, BigDecimal value) {
+        output.writeByte(DECIMAL_ZERO + value.signum());
+        if (value.signum() == 0) {
+            return;
+        }
+        int start = output.size();
+        byte[] digits = value.unscaledValue().abs().toString().getBytes(UTF_8);
+        int digitCount = digits.length;
+        while (digits[digitCount - 1] == '0') {
+            digitCount--;
+        }
+        output.writeInt((digits.length - value.scale()) ^ Integer.MIN_VALUE);
+        output.writeBytes(digits, 0, digitCount);
+        output.writeByte(TERMINATOR);
+        if (value.signum() < 0) {
+            invertFrom(output, start);
+        }
+    }
+
+    private static void invertFrom(ByteWriter output, int start) {
+        byte[] bytes = output.array();
+        for (int index = start; index < output.size(); index++) {
+            bytes[index] = (byte) ~bytes[index];
+        }
+    }
+
+    /** Returns the smallest key above all keys that start with {@code prefix}, which has a byte other than 0xFF. */
+    public static byte[] prefixEnd(byte[] prefix) {
+        if (prefix.length == 0) {
+            return new byte[] {(byte) 0xFF};
+        }
+        int length = prefix.length;
+        while (length > 0 && prefix[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        checkArgument(length > 0, "prefix of %s bytes 0xFF has no end", prefix.length);
+        byte[] end = Arrays.copyOf(prefix, length);
+        end[length - 1]++;
+        return end;
+    }
+
+    /** Returns a hash that is part of the stored format: it decides the shard of every row. */
+    public static long hash(byte[] key) {
+        return hash(key, 0, key.length);
+    }
+
+    public static long hash(byte[] key, int offset, int length) {
+        return Hashing.farmHashFingerprint64().hashBytes(key, offset, length).asLong();
+    }
+
+    /** Returns the shard or partition of an ascending key. Partition p of n is partition p mod m of m if m divides n. */
+    public static int partitionOf(byte[] key, int partitionCount) {
+        return partitionOfHash(hash(key), partitionCount);
+    }
+
+    public static int partitionOfValue(@Nullable Object value, int partitionCount) {
+        return partitionOf(encodeValue(value), partitionCount);
+    }
+
+    /** Uses the high bits of {@code hash}, which leaves the low bits for hash tables within a partition. */
+    public static int partitionOfHash(long hash, int partitionCount) {
+        return (int) (hash >>> 33) % partitionCount;
+    }
+}

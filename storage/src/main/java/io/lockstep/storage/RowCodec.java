@@ -1,0 +1,268 @@
+package io.lockstep.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of a row: its fields back to back with no header, so that concatenating or slicing rows at field
+ * boundaries gives a row. Identical values give identical bytes. The container records where a row ends.
+ *
+ * <pre>
+ * tag 0, 1, 2    NULL, false, true
+ * tag 3, 4       double (8 bytes), uuid (16 bytes)
+ * tag 5..8       decimal, bytes, array, text: varint length, payload
+ * tag 9..16      integer of 1..8 big-endian bytes in two's complement
+ * tag 32..127    text of 0..95 bytes
+ * tag 128..255   integer 0..127
+ * </pre>
+ *
+ * Every {@code offset} parameter is the offset of a field's tag. Only the methods that return objects allocate.
+ */
+public final class RowCodec {
+    private static final int NULL = 0;
+    private static final int FALSE = 1;
+    private static final int TRUE = 2;
+    private static final int DOUBLE = 3;
+    private static final int UUID_TAG = 4;
+    private static final int DECIMAL = 5;
+    private static final int BYTES = 6;
+    private static final int ARRAY = 7;
+    private static final int TEXT = 8;
+    /** An integer of n bytes has the tag {@code INTEGER_BASE + n}. */
+    private static final int INTEGER_BASE = 8;
+
+    private static final int SHORT_TEXT = 32;
+    private static final int SMALL_INTEGER = 128;
+    private static final int UUID_BYTES = 16;
+
+    private RowCodec() {}
+
+    public static byte[] encode(@Nullable Object[] row) {
+        ByteWriter output = new ByteWriter(row.length * 8 + 16);
+        write(output, row);
+        return output.toByteArray();
+    }
+
+    public static void write(ByteWriter output, @Nullable Object[] row) {
+        for (Object value : row) {
+            writeValue(output, value);
+        }
+    }
+
+    public static void writeValue(ByteWriter output, @Nullable Object value) {
+        if (value instanceof Long integer) {
+            writeLong(output, integer);
+        } else if (value instanceof String text) {
+            writeText(output, text.getBytes(UTF_8));
+        } else {
+            writeOtherValue(output, value);
+        }
+    }
+
+    private static void writeOtherValue(ByteWriter output, @Nullable Object value) {
+        switch (value) {
+            case null -> output.writeByte(NULL);
+            case Boolean flag -> output.writeByte(flag ? TRUE : FALSE);
+            case Double number -> {
+                output.writeByte(DOUBLE);
+                output.writeLong(Double.doubleToLongBits(number));
+            }
+            case UUID uuid -> {
+                output.writeByte(UUID_TAG);
+                output.writeLong(uuid.getMostSignificantBits());
+                output.writeLong(uuid.getLeastSignificantBits());
+            }
+            case BigDecimal decimal ->
+                writePayload(output, DECIMAL, decimal.toPlainString().getBytes(UTF_8));
+            case byte[] bytes -> writePayload(output, BYTES, bytes);
+            case List<?> elements -> writePayload(output, ARRAY, encode(elements.toArray()));
+            default ->
+                throw new IllegalArgumentException(
+                        "not a SQL value: " + value.getClass().getName());
+        }
+    }
+
+    public static void writeLong(ByteWriter output, long value) {
+        if (value >= 0 && value < SMALL_INTEGER) {
+            output.writeByte(SMALL_INTEGER + (int) value);
+            return;
+        }
+        int byteCount = (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE;
+        output.writeByte(INTEGER_BASE + byteCount);
+        writeLowBytes(output, value, byteCount);
+    }
+
+    /** Writes the {@code byteCount} least significant bytes of {@code value}, big-endian. */
+    static void writeLowBytes(ByteWriter output, long value, int byteCount) {
+        int end = output.size() + byteCount;
+        output.writeLong(value << (Long.SIZE - byteCount * Byte.SIZE));
+        output.setSize(end);
+    }
+
+    private static void writeText(ByteWriter output, byte[] utf8) {
+        if (utf8.length < SMALL_INTEGER - SHORT_TEXT) {
+            output.writeByte(SHORT_TEXT + utf8.length);
+            output.writeBytes(utf8);
+        } else {
+            writePayload(output, TEXT, utf8);
+        }
+    }
+
+    private static void writePayload(ByteWriter output, int tag, byte[] payload) {
+        output.writeByte(tag);
+        output.writeLengthPrefixed(payload);
+    }
+
+    public static @Nullable Object[] decode(byte[] bytes) {
+        return decode(bytes, 0, bytes.length);
+    }
+
+    public static @Nullable Object[] decode(byte[] bytes, int offset, int length) {
+        @Nullable Object[] row = new Object[countFields(bytes, offset, length)];
+        decodeInto(bytes, offset, length, null, row);
+        return row;
+    }
+
+    /**
+     * Decodes field i into {@code row[i]} where {@code needed} is null or {@code needed[i]} is true, and leaves the
+     * other elements unchanged. It stops at the end of the bytes, of {@code row} or of {@code needed}.
+     *
+     * @return the number of fields visited
+     */
+    public static int decodeInto(
+            byte[] bytes, int offset, int length, boolean @Nullable [] needed, @Nullable Object[] row) {
+        int fieldLimit = needed == null ? row.length : Math.min(row.length, needed.length);
+        int end = offset + length;
+        int index = 0;
+        for (int field = offset; field < end && index < fieldLimit; field = skipField(bytes, field), index++) {
+            if (needed == null || needed[index]) {
+                row[index] = readValue(bytes, field);
+            }
+        }
+        return index;
+    }
+
+    public static int countFields(byte[] bytes, int offset, int length) {
+        int fieldCount = 0;
+        for (int field = offset; field < offset + length; field = skipField(bytes, field)) {
+            fieldCount++;
+        }
+        return fieldCount;
+    }
+
+    /** Returns the offset after the field, which is also the end of its payload. */
+    public static int skipField(byte[] bytes, int offset) {
+        int tag = bytes[offset];
+        // The tags of small integers are negative as signed bytes.
+        if (tag <= TRUE) {
+            return offset + 1;
+        }
+        if (tag > INTEGER_BASE) {
+            return offset + 1 + tag - (tag >= SHORT_TEXT ? SHORT_TEXT : INTEGER_BASE);
+        }
+        if (tag <= UUID_TAG) {
+            return offset + 1 + (tag == DOUBLE ? Double.BYTES : UUID_BYTES);
+        }
+        int position = offset + 1;
+        int length = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = bytes[position++];
+            length |= (next & 0x7F) << shift;
+            if (next >= 0) {
+                return position + length;
+            }
+        }
+    }
+
+    public static int skipFields(byte[] bytes, int offset, int fieldCount) {
+        int position = offset;
+        for (int index = 0; index < fieldCount; index++) {
+            position = skipField(bytes, position);
+        }
+        return position;
+    }
+
+    /** Returns the start of the field's payload, which ends at {@link #skipField}. */
+    public static int payloadOffset(byte[] bytes, int offset) {
+        int position = offset + 1;
+        if (bytes[offset] < DECIMAL || bytes[offset] > TEXT) {
+            return position;
+        }
+        while (bytes[position] < 0) {
+            position++;
+        }
+        return position + 1;
+    }
+
+    public static FieldType typeAt(byte[] bytes, int offset) {
+        int tag = bytes[offset];
+        return switch (tag) {
+            case NULL -> FieldType.NULL;
+            case FALSE, TRUE -> FieldType.BOOLEAN;
+            case DOUBLE -> FieldType.DOUBLE;
+            case UUID_TAG -> FieldType.UUID_VALUE;
+            case DECIMAL -> FieldType.DECIMAL;
+            case BYTES -> FieldType.BYTES;
+            case ARRAY -> FieldType.ARRAY;
+            default -> tag == TEXT || tag >= SHORT_TEXT ? FieldType.TEXT : FieldType.LONG;
+        };
+    }
+
+    public static boolean isNull(byte[] bytes, int offset) {
+        return bytes[offset] == NULL;
+    }
+
+    public static boolean readBoolean(byte[] bytes, int offset) {
+        return bytes[offset] == TRUE;
+    }
+
+    /** Reads a field of type {@link FieldType#LONG}. */
+    public static long readLong(byte[] bytes, int offset) {
+        int tag = bytes[offset];
+        return tag < 0 ? tag & 0x7F : readSigned(bytes, offset + 1, tag - INTEGER_BASE);
+    }
+
+    public static double readDouble(byte[] bytes, int offset) {
+        return Double.longBitsToDouble(readSigned(bytes, offset + 1, Double.BYTES));
+    }
+
+    public static @Nullable Object readValue(byte[] bytes, int offset) {
+        return switch (typeAt(bytes, offset)) {
+            case NULL -> null;
+            case BOOLEAN -> readBoolean(bytes, offset);
+            case LONG -> readLong(bytes, offset);
+            case DOUBLE -> readDouble(bytes, offset);
+            case UUID_VALUE ->
+                new UUID(
+                        readSigned(bytes, offset + 1, Long.BYTES),
+                        readSigned(bytes, offset + 1 + Long.BYTES, Long.BYTES));
+            case TEXT -> readText(bytes, offset);
+            case DECIMAL -> new BigDecimal(readText(bytes, offset));
+            case BYTES -> copyPayload(bytes, offset);
+            case ARRAY -> Arrays.asList(decode(copyPayload(bytes, offset)));
+        };
+    }
+
+    private static String readText(byte[] bytes, int offset) {
+        int start = payloadOffset(bytes, offset);
+        return new String(bytes, start, skipField(bytes, offset) - start, UTF_8);
+    }
+
+    private static byte[] copyPayload(byte[] bytes, int offset) {
+        return Arrays.copyOfRange(bytes, payloadOffset(bytes, offset), skipField(bytes, offset));
+    }
+
+    private static long readSigned(byte[] bytes, int start, int byteCount) {
+        long value = bytes[start];
+        for (int index = 1; index < byteCount; index++) {
+            value = (value << Byte.SIZE) | (bytes[start + index] & 0xFF);
+        }
+        return value;
+    }
+}
