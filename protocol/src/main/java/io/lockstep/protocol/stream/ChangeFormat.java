@@ -1,0 +1,33 @@
+package io.lockstep.protocol.stream;
+
+import io.lockstep.runtime.codec.ByteWriter;
+
+/**
+ * The payload of a {@link Frame}: a sequence of (channel, key, value, weight), to be applied in order. The sum of the
+ * weights of one (key, value) is never negative. The channels below are those of a stream to a view partition.
+ */
+public final class ChangeFormat {
+    /** The key is the encoded index key and the value is the encoded spine row. Both together identify a row. */
+    public static final int SPINE_CHANNEL = 0;
+
+    /**
+     * The value is an encoded {@code SqlError}. While its total weight is positive, it fails the reads whose range
+     * includes its index key. An empty key fails every read of the partition.
+     */
+    public static final int ERROR_CHANNEL = 1;
+
+    /**
+     * Lookup i uses this channel plus i. The key is the ascending join key. Weight 1 inserts or replaces the encoded
+     * value columns, and weight -1 deletes the key.
+     */
+    public static final int FIRST_LOOKUP_CHANNEL = 2;
+
+    private ChangeFormat() {}
+
+    public static void writeChange(ByteWriter payload, int channel, byte[] key, byte[] value, long weight) {
+        payload.writeVarInt(channel);
+        payload.writeLengthPrefixed(key);
+        payload.writeLengthPrefixed(value);
+        payload.writeSignedVarLong(weight);
+    }
+}

@@ -1,0 +1,28 @@
+package io.lockstep.protocol.stream;
+
+import io.lockstep.runtime.Message;
+import java.util.List;
+
+/** The messages between a {@link StreamSubscriber} and the projector service. Any of them may be lost. */
+public sealed interface StreamMessage extends Message {
+    /** A producer sends while the unacknowledged {@link Frame#sizeBytes} of a subscription are below this value. */
+    int WINDOW_BYTES = 1 << 20;
+
+    /** Starts sending at {@code position}, and replaces a subscription of the sender to the stream with a lower id. */
+    record Subscribe(StreamId streamId, long subscriptionId, StreamPosition position) implements StreamMessage {}
+
+    record Unsubscribe(StreamId streamId, long subscriptionId) implements StreamMessage {}
+
+    /** Acknowledges the total size of the frames consumed under {@code subscriptionId}. */
+    record Credit(StreamId streamId, long subscriptionId, long consumedBytes) implements StreamMessage {}
+
+    /** The frames of all streams to one subscriber; frame i belongs to {@code subscriptionIds[i]}. */
+    record Frames(long[] subscriptionIds, List<Frame> frames) implements StreamMessage {}
+
+    /** Asks a producer replica for its {@link Status}. A replica that does not run the stream does not reply. */
+    record Probe(StreamId streamId, long subscriptionId) implements StreamMessage {}
+
+    /** The replica can serve from the start of {@code firstRetainedCut} up to {@code endPosition}, exclusive. */
+    record Status(long subscriptionId, boolean isSubscribed, long firstRetainedCut, StreamPosition endPosition)
+            implements StreamMessage {}
+}

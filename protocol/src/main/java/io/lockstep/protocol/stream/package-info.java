@@ -1,0 +1,5 @@
+/**
+ * Deterministic streams of changes from a projector partition to another one or to a view partition. Every replica of a
+ * producer emits the same frames, so a consumer resumes from any of them at its own position.
+ */
+package io.lockstep.protocol.stream;
