@@ -1,0 +1,131 @@
+package io.lockstep.sql.expression;
+
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Inspects and rewrites expression trees. No method enters the plan of a subquery. */
+public final class Expressions {
+    public static final Expression TRUE = new Expression.Literal(true, SqlType.BOOLEAN);
+    public static final Expression FALSE = new Expression.Literal(false, SqlType.BOOLEAN);
+
+    private Expressions() {}
+
+    /** Returns {@code expression} with each direct child replaced by {@code mapper}'s result. */
+    public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
+        return switch (expression) {
+            case Expression.Column _, Expression.Literal _, Expression.Parameter _, Expression.OuterReference _ ->
+                expression;
+            case Expression.Call node ->
+                new Expression.Call(node.function(), mapAll(node.arguments(), mapper), node.type());
+            case Expression.Cast node ->
+                new Expression.Cast(mapper.apply(node.operand()), node.type(), node.isExplicit());
+            case Expression.Comparison node ->
+                new Expression.Comparison(node.operator(), mapper.apply(node.left()), mapper.apply(node.right()));
+            case Expression.RowComparison node ->
+                new Expression.RowComparison(
+                        node.operator(), mapAll(node.left(), mapper), mapAll(node.right(), mapper));
+            case Expression.ArrayComparison node ->
+                new Expression.ArrayComparison(
+                        node.operator(), mapper.apply(node.left()), mapper.apply(node.array()), node.isAll());
+            case Expression.And node -> new Expression.And(mapAll(node.operands(), mapper));
+            case Expression.Or node -> new Expression.Or(mapAll(node.operands(), mapper));
+            case Expression.Not node -> new Expression.Not(mapper.apply(node.operand()));
+            case Expression.IsNull node -> new Expression.IsNull(mapper.apply(node.operand()));
+            case Expression.Case node ->
+                new Expression.Case(
+                        mapAll(node.conditions(), mapper),
+                        mapAll(node.results(), mapper),
+                        mapper.apply(node.otherwise()),
+                        node.type());
+            case Expression.Coalesce node -> new Expression.Coalesce(mapAll(node.operands(), mapper), node.type());
+            case Expression.ArrayConstructor node ->
+                new Expression.ArrayConstructor(mapAll(node.elements(), mapper), node.type());
+            case Expression.Subquery node ->
+                new Expression.Subquery(node.kind(), node.plan(), mapAll(node.arguments(), mapper), node.type());
+        };
+    }
+
+    private static List<Expression> mapAll(List<Expression> expressions, UnaryOperator<Expression> mapper) {
+        List<Expression> mapped = new ArrayList<>(expressions);
+        mapped.replaceAll(mapper);
+        return Collections.unmodifiableList(mapped);
+    }
+
+    public static List<Expression> getChildren(Expression expression) {
+        List<Expression> children = new ArrayList<>();
+        mapChildren(expression, child -> {
+            children.add(child);
+            return child;
+        });
+        return children;
+    }
+
+    /** Applies {@code rule} to every node, children first. */
+    public static Expression rewrite(Expression expression, UnaryOperator<Expression> rule) {
+        return rule.apply(mapChildren(expression, child -> rewrite(child, rule)));
+    }
+
+    /** Visits every node, parents first. */
+    public static void forEachNode(Expression expression, Consumer<Expression> visitor) {
+        visitor.accept(expression);
+        getChildren(expression).forEach(child -> forEachNode(child, visitor));
+    }
+
+    public static boolean anyMatch(Expression expression, Predicate<Expression> predicate) {
+        return predicate.test(expression)
+                || getChildren(expression).stream().anyMatch(child -> anyMatch(child, predicate));
+    }
+
+    public static BitSet getReferencedColumns(Expression expression) {
+        BitSet columns = new BitSet();
+        forEachNode(expression, node -> {
+            if (node instanceof Expression.Column column) {
+                columns.set(column.index());
+            }
+        });
+        return columns;
+    }
+
+    /** Replaces each column index {@code i} by {@code mapping(i)}. */
+    public static Expression remapColumns(Expression expression, IntUnaryOperator mapping) {
+        return rewrite(
+                expression,
+                node -> node instanceof Expression.Column column
+                        ? new Expression.Column(mapping.applyAsInt(column.index()), column.type())
+                        : node);
+    }
+
+    /** Replaces each column {@code i} by {@code replacements[i]}. */
+    public static Expression substituteColumns(Expression expression, List<Expression> replacements) {
+        return rewrite(
+                expression, node -> node instanceof Expression.Column column ? replacements.get(column.index()) : node);
+    }
+
+    /** Returns the operands of nested ANDs; none for the literal TRUE. */
+    public static List<Expression> splitConjuncts(Expression predicate) {
+        if (predicate instanceof Expression.And and) {
+            return and.operands().stream()
+                    .flatMap(operand -> splitConjuncts(operand).stream())
+                    .toList();
+        }
+        return predicate.equals(TRUE) ? List.of() : List.of(predicate);
+    }
+
+    /** Returns the AND of {@code conjuncts}; TRUE if there are none. */
+    public static Expression combineConjuncts(List<Expression> conjuncts) {
+        return conjuncts.isEmpty()
+                ? TRUE
+                : conjuncts.size() == 1 ? conjuncts.getFirst() : new Expression.And(List.copyOf(conjuncts));
+    }
+
+    public static boolean containsSubquery(Expression expression) {
+        return anyMatch(expression, node -> node instanceof Expression.Subquery);
+    }
+}

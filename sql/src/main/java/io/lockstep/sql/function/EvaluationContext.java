@@ -1,0 +1,37 @@
+package io.lockstep.sql.function;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Everything but the input row that an expression can depend on. The defaults serve deterministic expressions. */
+public interface EvaluationContext {
+    /** The context of deterministic expressions without parameters. */
+    EvaluationContext EMPTY = new EvaluationContext() {};
+
+    /** Returns the value of {@code $(index + 1)}. */
+    default @Nullable Object getParameter(int index) {
+        throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
+    }
+
+    /** Returns {@code now()} as a timestamptz value: microseconds since 2000-01-01 UTC. */
+    default long getTransactionTimestamp() {
+        throw SqlException.unsupported("reading the clock in this context");
+    }
+
+    default RandomGenerator getRandom() {
+        throw SqlException.unsupported("generating a random value in this context");
+    }
+
+    default ZoneId getTimeZone() {
+        return ZoneOffset.UTC;
+    }
+
+    /** Evaluates a function of {@code SessionFunctions}, which needs the session or the catalog. */
+    default @Nullable Object callSessionFunction(String name, Object[] arguments) {
+        throw SqlException.unsupported("function " + name + " in this context");
+    }
+}

@@ -1,0 +1,4 @@
+package io.lockstep.sql.plan;
+
+/** A logical relational plan. */
+public interface Plan {}

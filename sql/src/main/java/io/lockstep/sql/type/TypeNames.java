@@ -1,0 +1,71 @@
+package io.lockstep.sql.type;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.Arrays;
+import java.util.List;
+
+/** Resolves the type names of SQL text. */
+public final class TypeNames {
+    private static final int MAX_CHARACTER_LENGTH = 10_485_760;
+    private static final int MAX_NUMERIC_PRECISION = 1000;
+
+    private TypeNames() {}
+
+    /**
+     * Returns the type for a lower-case, unqualified {@code name} with single spaces, such as {@code int8} or {@code
+     * timestamp with time zone}, and its parenthesized {@code modifiers}. {@code char} is {@code character(1)}; the
+     * single-byte type is spelled with its double quotes.
+     */
+    public static SqlType resolve(String name, List<Integer> modifiers) {
+        if (name.equals("float")) {
+            return modifiers.isEmpty() || checkModifier(name, modifiers.getFirst(), 1, 53) > 24
+                    ? SqlType.DOUBLE
+                    : SqlType.REAL;
+        }
+        TypeKind kind = resolveKind(name);
+        if (modifiers.isEmpty()) {
+            return kind == TypeKind.BPCHAR && !name.equals("bpchar") ? SqlType.bpchar(1) : SqlType.of(kind);
+        }
+        if (modifiers.size() > (kind == TypeKind.NUMERIC ? 2 : 1)) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "too many modifiers for type " + name);
+        }
+        int first = modifiers.getFirst();
+        return switch (kind) {
+            case VARCHAR -> SqlType.varchar(checkModifier(name, first, 1, MAX_CHARACTER_LENGTH));
+            case BPCHAR -> SqlType.bpchar(checkModifier(name, first, 1, MAX_CHARACTER_LENGTH));
+            case NUMERIC ->
+                SqlType.numeric(
+                        checkModifier(name, first, 1, MAX_NUMERIC_PRECISION),
+                        modifiers.size() == 1 ? 0 : checkModifier(name, modifiers.get(1), 0, MAX_NUMERIC_PRECISION));
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> new SqlType(kind, Math.clamp(first, 0, 6), false);
+            default ->
+                throw new SqlException(SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name + "\"");
+        };
+    }
+
+    private static TypeKind resolveKind(String name) {
+        return switch (name) {
+            case "int" -> TypeKind.INTEGER;
+            case "decimal", "dec" -> TypeKind.NUMERIC;
+            case "char" -> TypeKind.BPCHAR;
+            case "char varying" -> TypeKind.VARCHAR;
+            default ->
+                Arrays.stream(TypeKind.values())
+                        .filter(kind -> kind.catalogName().equals(name)
+                                || kind.displayName().equals(name))
+                        .findFirst()
+                        .orElseThrow(() ->
+                                new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist"));
+        };
+    }
+
+    private static int checkModifier(String name, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "modifier %d of type %s must be between %d and %d".formatted(value, name, minimum, maximum));
+        }
+        return value;
+    }
+}

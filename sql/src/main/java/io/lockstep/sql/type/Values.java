@@ -1,0 +1,61 @@
+package io.lockstep.sql.type;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Compares SQL values. The Java class of a value determines its order, so no type is needed. */
+public final class Values {
+    private Values() {}
+
+    /** Compares two values of one type in SQL's ascending order, with null last. */
+    public static int compare(@Nullable Object left, @Nullable Object right) {
+        if (left == null || right == null) {
+            return Boolean.compare(left == null, right == null);
+        }
+        if (left instanceof Long value) {
+            return Long.compare(value, (Long) right);
+        }
+        return switch (left) {
+            case String value -> compareText(value, (String) right);
+            case BigDecimal value -> value.compareTo((BigDecimal) right);
+            // Adding 0.0 turns -0.0 into 0.0. NaN equals itself and sorts last, as in PostgreSQL.
+            case Double value -> Double.compare(value + 0.0, (Double) right + 0.0);
+            case Boolean value -> value.compareTo((Boolean) right);
+            case UUID value -> compareUuids(value, (UUID) right);
+            case byte[] value -> Arrays.compareUnsigned(value, (byte[]) right);
+            case List<?> value -> compareLists(value, (List<?>) right);
+            default -> throw new IllegalArgumentException("not a SQL value: " + left.getClass());
+        };
+    }
+
+    /** Compares in UTF-8 byte order, which differs from UTF-16 order for supplementary characters. */
+    public static int compareText(String left, String right) {
+        int commonLength = Math.min(left.length(), right.length());
+        for (int i = 0; i < commonLength; i++) {
+            if (left.charAt(i) != right.charAt(i)) {
+                return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+            }
+        }
+        return Integer.compare(left.length(), right.length());
+    }
+
+    private static int compareUuids(UUID left, UUID right) {
+        int order = Long.compareUnsigned(left.getMostSignificantBits(), right.getMostSignificantBits());
+        return order != 0
+                ? order
+                : Long.compareUnsigned(left.getLeastSignificantBits(), right.getLeastSignificantBits());
+    }
+
+    private static int compareLists(List<?> left, List<?> right) {
+        for (int i = 0; i < left.size() && i < right.size(); i++) {
+            int order = compare(left.get(i), right.get(i));
+            if (order != 0) {
+                return order;
+            }
+        }
+        return Integer.compare(left.size(), right.size());
+    }
+}
