@@ -1,0 +1,251 @@
+package io.lockstep.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** A RocksDB database with its write-ahead log disabled. */
+final class RocksStateStore implements StateStore {
+    private final String name;
+    private final RocksDB database;
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final ReadOptions readOptions = new ReadOptions();
+    /** A native call on a closed handle would crash the process, so closing excludes all other calls. */
+    private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+    private boolean closed;
+
+    RocksStateStore(String name, RocksDB database) {
+        this.name = name;
+        this.database = database;
+        // The keys of a sorted batch are then inserted without a skip list search from the top.
+        writeOptions.setMemtableInsertHintPerBatch(true);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return this.<byte @Nullable []>callNative(() -> database.get(readOptions, key));
+    }
+
+    @Override
+    public List<byte @Nullable []> getAll(List<byte[]> keys) {
+        return keys.isEmpty() ? new ArrayList<>() : callNative(() -> database.multiGetAsList(readOptions, keys));
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+        runNative(() -> scanRange(null, from, to, reverse, visitor));
+    }
+
+    private void scanRange(@Nullable Snapshot snapshot, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor)
+            throws RocksDBException {
+        if (Arrays.compareUnsigned(from, to) >= 0) {
+            return;
+        }
+        try (Slice lowerBound = new Slice(from);
+                Slice upperBound = new Slice(to);
+                ReadOptions options = new ReadOptions()
+                        .setSnapshot(snapshot)
+                        .setIterateLowerBound(lowerBound)
+                        .setIterateUpperBound(upperBound);
+                RocksIterator iterator = database.newIterator(options)) {
+            if (reverse) {
+                iterator.seekToLast();
+            } else {
+                iterator.seek(from);
+            }
+            while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
+                if (reverse) {
+                    iterator.prev();
+                } else {
+                    iterator.next();
+                }
+            }
+            iterator.status();
+        }
+    }
+
+    @Override
+    public Batch newBatch() {
+        return new SerializedBatch();
+    }
+
+    @Override
+    public StateSnapshot openSnapshot() {
+        return callNative(() -> new RocksSnapshot(database.getSnapshot()));
+    }
+
+    @Override
+    public void flush() {
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            runNative(() -> database.flush(options));
+        }
+    }
+
+    @Override
+    public void close() {
+        closeLock.writeLock().lock();
+        try {
+            closed = true;
+            database.close();
+            writeOptions.close();
+            readOptions.close();
+        } finally {
+            closeLock.writeLock().unlock();
+        }
+    }
+
+    static StorageException translateException(String name, RocksDBException cause) {
+        boolean corruption = cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption;
+        return new StorageException("state store " + name + " failed: " + cause.getMessage(), corruption, cause);
+    }
+
+    private <T extends @Nullable Object> T callNative(NativeCall<T> call) {
+        closeLock.readLock().lock();
+        try {
+            checkState(!closed, "state store %s is closed", name);
+            return call.call();
+        } catch (RocksDBException e) {
+            throw translateException(name, e);
+        } finally {
+            closeLock.readLock().unlock();
+        }
+    }
+
+    private void runNative(NativeAction action) {
+        callNative(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    private interface NativeCall<T extends @Nullable Object> {
+        T call() throws RocksDBException;
+    }
+
+    private interface NativeAction {
+        void run() throws RocksDBException;
+    }
+
+    /**
+     * Builds RocksDB's serialized batch format on the heap, which takes one JNI call per batch instead of one per key:
+     * a sequence number (8 bytes), a little-endian record count (4 bytes), then a type and length-prefixed operands
+     * per record.
+     */
+    private final class SerializedBatch implements Batch {
+        private static final int TYPE_DELETION = 0x0;
+        private static final int TYPE_VALUE = 0x1;
+        private static final int TYPE_RANGE_DELETION = 0xF;
+
+        private final ByteWriter output = new ByteWriter(1024);
+        private int recordCount;
+
+        SerializedBatch() {
+            output.setSize(Long.BYTES + Integer.BYTES);
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            startRecord(TYPE_VALUE, key);
+            output.writeLengthPrefixed(value);
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            startRecord(TYPE_DELETION, key);
+        }
+
+        @Override
+        public void deleteRange(byte[] from, byte[] to) {
+            if (Arrays.compareUnsigned(from, to) < 0) {
+                startRecord(TYPE_RANGE_DELETION, from);
+                output.writeLengthPrefixed(to);
+            }
+        }
+
+        private void startRecord(int type, byte[] key) {
+            recordCount++;
+            output.writeByte(type);
+            output.writeLengthPrefixed(key);
+        }
+
+        @Override
+        public long sizeBytes() {
+            return (long) output.size() - Long.BYTES - Integer.BYTES;
+        }
+
+        @Override
+        public void write() {
+            output.setInt(Long.BYTES, Integer.reverseBytes(recordCount));
+            try (WriteBatch batch = new WriteBatch(output.toByteArray())) {
+                runNative(() -> database.write(writeOptions, batch));
+            }
+        }
+    }
+
+    private final class RocksSnapshot implements StateSnapshot {
+        private final Snapshot snapshot;
+        private final ReadOptions options;
+        private final ReentrantReadWriteLock releaseLock = new ReentrantReadWriteLock();
+        private boolean released;
+
+        RocksSnapshot(Snapshot snapshot) {
+            this.snapshot = snapshot;
+            this.options = new ReadOptions().setSnapshot(snapshot);
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return this.<byte @Nullable []>callPinned(() -> database.get(options, key));
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+            callPinned(() -> {
+                scanRange(snapshot, from, to, reverse, visitor);
+                return true;
+            });
+        }
+
+        private <T extends @Nullable Object> T callPinned(NativeCall<T> call) {
+            releaseLock.readLock().lock();
+            try {
+                checkState(!released, "snapshot of state store %s is closed", name);
+                return callNative(call);
+            } finally {
+                releaseLock.readLock().unlock();
+            }
+        }
+
+        @Override
+        public void close() {
+            releaseLock.writeLock().lock();
+            closeLock.readLock().lock();
+            try {
+                if (!released && !closed) {
+                    database.releaseSnapshot(snapshot);
+                }
+                released = true;
+                options.close();
+            } finally {
+                closeLock.readLock().unlock();
+                releaseLock.writeLock().unlock();
+            }
+        }
+    }
+}

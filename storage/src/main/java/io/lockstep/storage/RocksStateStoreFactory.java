@@ -1,0 +1,130 @@
+package io.lockstep.storage;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBufferManager;
+
+/** One RocksDB database per store, in subdirectories. All share a block cache, which also accounts for memtables. */
+public final class RocksStateStoreFactory implements StateStoreFactory, AutoCloseable {
+    private static final String DELETED_SUFFIX = ".deleted";
+    private static final long MEBIBYTE = 1 << 20;
+    private static final int BLOOM_BITS_PER_KEY = 10;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final Path directory;
+    private final LRUCache cache;
+    private final WriteBufferManager writeBuffers;
+    private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final Options options;
+
+    /** Creates a factory whose stores together use about {@code memoryBytes} outside the heap. */
+    public RocksStateStoreFactory(Path directory, long memoryBytes) {
+        this.directory = directory;
+        this.cache = new LRUCache(memoryBytes, -1, false, 0.5);
+        this.writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
+        this.options = new Options()
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(createTableConfig())
+                .setWriteBufferManager(writeBuffers)
+                .setWriteBufferSize(Math.clamp(memoryBytes / 8, MEBIBYTE, 64 * MEBIBYTE))
+                .setMaxWriteBufferNumber(4)
+                // Every INSERT looks up an absent key, which this filter answers without a skip list search.
+                .setMemtablePrefixBloomSizeRatio(0.03)
+                .setMemtableWholeKeyFiltering(true)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
+                // Incremental writeback keeps a flush from delaying the fsync of the write-ahead log.
+                .setBytesPerSync(MEBIBYTE)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setStatsDumpPeriodSec(0)
+                .setMaxLogFileSize(4 * MEBIBYTE)
+                .setKeepLogFileNum(3);
+    }
+
+    private BlockBasedTableConfig createTableConfig() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setFilterPolicy(bloomFilter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+    }
+
+    @Override
+    public StateStore open(String name) {
+        try {
+            Path path = Files.createDirectories(directory.resolve(name));
+            return new RocksStateStore(name, RocksDB.open(options, path.toString()));
+        } catch (RocksDBException e) {
+            throw RocksStateStore.translateException(name, e);
+        } catch (IOException e) {
+            throw new StorageException("cannot create state store " + name + " in " + directory, false, e);
+        }
+    }
+
+    @Override
+    public List<String> listNames() {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString())
+                    .filter(name -> !name.endsWith(DELETED_SUFFIX))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw new StorageException("cannot list the state stores in " + directory, false, e);
+        }
+    }
+
+    @Override
+    public void delete(String name) {
+        Path path = directory.resolve(name);
+        Path renamedPath = directory.resolve(name + DELETED_SUFFIX);
+        try {
+            deleteDirectory(renamedPath);
+            if (Files.exists(path)) {
+                // A crash must not leave part of a store under its name.
+                Files.move(path, renamedPath, StandardCopyOption.ATOMIC_MOVE);
+                deleteDirectory(renamedPath);
+            }
+        } catch (IOException e) {
+            throw new StorageException("cannot delete state store " + path, false, e);
+        }
+    }
+
+    private static void deleteDirectory(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    /** Releases the shared memory. Close the stores first. */
+    @Override
+    public void close() {
+        options.close();
+        bloomFilter.close();
+        writeBuffers.close();
+        cache.close();
+    }
+}
