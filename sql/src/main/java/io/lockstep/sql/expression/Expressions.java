@@ -1,5 +1,8 @@
 package io.lockstep.sql.expression;
 
+import io.lockstep.sql.function.CastRules;
+import io.lockstep.sql.function.FunctionRegistry;
+import io.lockstep.sql.function.Volatility;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -123,6 +126,37 @@ public final class Expressions {
         return conjuncts.isEmpty()
                 ? TRUE
                 : conjuncts.size() == 1 ? conjuncts.getFirst() : new Expression.And(List.copyOf(conjuncts));
+    }
+
+    /** Returns whether the value depends only on the input row and the parameters, as a view's expressions must. */
+    public static boolean isDeterministic(Expression expression) {
+        return !anyMatch(expression, node -> getVolatility(node) != Volatility.IMMUTABLE);
+    }
+
+    /** Returns whether two evaluations within one statement may differ. */
+    public static boolean isVolatile(Expression expression) {
+        return anyMatch(
+                expression,
+                node -> getVolatility(node) == Volatility.VOLATILE
+                        || getVolatility(node) == Volatility.SESSION_VOLATILE);
+    }
+
+    /** Returns whether evaluation calls {@link EvaluationContext#callSessionFunction}, which only a gateway offers. */
+    public static boolean usesSession(Expression expression) {
+        return anyMatch(
+                expression,
+                node -> getVolatility(node) == Volatility.SESSION
+                        || getVolatility(node) == Volatility.SESSION_VOLATILE);
+    }
+
+    private static Volatility getVolatility(Expression node) {
+        return switch (node) {
+            case Expression.Call call ->
+                FunctionRegistry.getBySignature(call.function()).volatility();
+            case Expression.Cast cast -> CastRules.getVolatility(cast.operand().type(), cast.type());
+            case Expression.Subquery _ -> Volatility.STABLE;
+            default -> Volatility.IMMUTABLE;
+        };
     }
 
     public static boolean containsSubquery(Expression expression) {

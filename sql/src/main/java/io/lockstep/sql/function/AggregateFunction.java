@@ -1,5 +1,8 @@
 package io.lockstep.sql.function;
 
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,37 @@ public enum AggregateFunction {
             }
         }
         return name.equals("every") ? BOOL_AND : null;
+    }
+
+    /** Returns the result type for {@code argumentTypes}, or null if there is no such overload. */
+    public @Nullable SqlType findResultType(List<SqlType> argumentTypes) {
+        if (this == COUNT && argumentTypes.isEmpty()) {
+            return SqlType.BIGINT;
+        }
+        if (argumentTypes.size() != (this == STRING_AGG ? 2 : 1)) {
+            return null;
+        }
+        SqlType type = argumentTypes.getFirst().withoutTypmod();
+        return switch (this) {
+            case COUNT -> SqlType.BIGINT;
+            case SUM, AVG -> type.isArray() ? null : findArithmeticResultType(type);
+            case MIN, MAX ->
+                type.is(TypeKind.VARCHAR) ? SqlType.TEXT : "NSDTA".indexOf(type.category()) >= 0 ? type : null;
+            case BOOL_AND, BOOL_OR -> type.is(TypeKind.BOOLEAN) ? type : null;
+            case STRING_AGG -> argumentTypes.stream().allMatch(SqlType::isString) ? SqlType.TEXT : null;
+            case ARRAY_AGG -> type.isArray() ? null : type.arrayType();
+            case JSONB_AGG -> SqlType.JSONB;
+        };
+    }
+
+    private @Nullable SqlType findArithmeticResultType(SqlType type) {
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER -> this == SUM ? SqlType.BIGINT : SqlType.NUMERIC;
+            case BIGINT, NUMERIC -> SqlType.NUMERIC;
+            case REAL -> this == SUM ? type : SqlType.DOUBLE;
+            case DOUBLE, INTERVAL -> type;
+            default -> null;
+        };
     }
 
     public String getSqlName() {

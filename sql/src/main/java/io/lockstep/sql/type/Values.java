@@ -1,5 +1,7 @@
 package io.lockstep.sql.type;
 
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -8,7 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares SQL values. The Java class of a value determines its order, so no type is needed. */
 public final class Values {
+    /** The most characters that a function may produce, which bounds the memory of one evaluation. */
+    public static final int MAX_TEXT_LENGTH = 32 << 20;
+
     private Values() {}
+
+    public static void checkLength(long length) {
+        if (length > MAX_TEXT_LENGTH) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a value of " + length + " characters exceeds the limit of " + MAX_TEXT_LENGTH);
+        }
+    }
 
     /** Compares two values of one type in SQL's ascending order, with null last. */
     public static int compare(@Nullable Object left, @Nullable Object right) {

@@ -1,0 +1,138 @@
+package io.lockstep.sql.expression;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.function.OverloadResolver;
+import io.lockstep.sql.function.ScalarFunction;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** Resolves calls to registered overloads. It first rewrites variadic and polymorphic calls to fixed signatures. */
+final class CallResolver {
+    private final TypeCoercer coercer;
+
+    CallResolver(TypeCoercer coercer) {
+        this.coercer = coercer;
+    }
+
+    Expression resolveFunction(String name, List<Expression> arguments) {
+        if (name.equals("pg_typeof") && arguments.size() == 1) {
+            return new Expression.Literal((long) arguments.getFirst().type().oid(), SqlType.REGTYPE);
+        }
+        return resolveOverload(name, arguments.isEmpty() ? arguments : rewriteArguments(name, arguments), false);
+    }
+
+    private List<Expression> rewriteArguments(String name, List<Expression> arguments) {
+        return switch (name) {
+            case "greatest", "least" -> List.of(createArray(arguments, name.toUpperCase(Locale.ROOT)));
+            case "concat" -> List.of(createTextArray(arguments));
+            case "concat_ws", "format" ->
+                List.of(arguments.getFirst(), createTextArray(arguments.subList(1, arguments.size())));
+            case "jsonb_build_object", "jsonb_build_array" ->
+                List.of(new Expression.ArrayConstructor(
+                        arguments.stream()
+                                .map(argument ->
+                                        resolveOverload("to_jsonb", List.of(resolveUnknownAsText(argument)), false))
+                                .toList(),
+                        SqlType.JSONB.arrayType()));
+            case "array_append", "array_prepend", "array_cat", "array_position", "array_remove" ->
+                unifyElementTypes(arguments);
+            default -> arguments;
+        };
+    }
+
+    Expression resolveOperator(String symbol, List<Expression> operands) {
+        if (!symbol.equals("||") || operands.size() != 2) {
+            return resolveOverload(symbol, operands, true);
+        }
+        SqlType left = operands.getFirst().type();
+        SqlType right = operands.getLast().type();
+        if (left.isArray() || right.isArray()) {
+            return resolveOverload(symbol, unifyElementTypes(operands), true);
+        }
+        if (isTextOperand(left, right) || isTextOperand(right, left)) {
+            return resolveOverload(
+                    symbol,
+                    operands.stream()
+                            .map(operand -> coercer.coerce(operand, SqlType.TEXT, CastContext.EXPLICIT))
+                            .toList(),
+                    true);
+        }
+        return resolveOverload(symbol, operands, true);
+    }
+
+    private static boolean isTextOperand(SqlType type, SqlType other) {
+        return type.isString() || (type.isUnknown() && !other.is(TypeKind.JSONB) && !other.is(TypeKind.BYTEA));
+    }
+
+    Expression createArray(List<Expression> elements, String construct) {
+        List<Expression> unified = coercer.unify(elements, construct);
+        SqlType elementType = unified.getFirst().type();
+        if (elementType.isArray()) {
+            throw SqlException.unsupported("a multidimensional array");
+        }
+        return new Expression.ArrayConstructor(unified, elementType.arrayType());
+    }
+
+    Expression resolveUnknownAsText(Expression expression) {
+        return expression.type().isUnknown() ? coercer.coerceImplicitly(expression, SqlType.TEXT) : expression;
+    }
+
+    /** Converts arrays and scalars to one element type, as {@code anycompatible} parameters do. */
+    private List<Expression> unifyElementTypes(List<Expression> arguments) {
+        SqlType common = TypeCoercer.findCommonType(
+                arguments.getFirst().type().elementType(),
+                arguments.getLast().type().elementType());
+        if (common == null) {
+            return arguments;
+        }
+        return arguments.stream()
+                .map(argument -> argument.type().isUnknown()
+                        ? argument
+                        : coercer.coerceImplicitly(
+                                argument, argument.type().category() == 'A' ? common.arrayType() : common))
+                .toList();
+    }
+
+    /** Converts by the types' output functions, which differ from the cast to text only for boolean. */
+    private Expression createTextArray(List<Expression> values) {
+        return new Expression.ArrayConstructor(
+                values.stream()
+                        .map(value -> value.type().is(TypeKind.BOOLEAN)
+                                ? resolveOverload("boolout", List.of(value), false)
+                                : coercer.coerce(value, SqlType.TEXT, CastContext.EXPLICIT))
+                        .toList(),
+                SqlType.TEXT.arrayType());
+    }
+
+    private Expression resolveOverload(String name, List<Expression> arguments, boolean isOperator) {
+        List<SqlType> types = arguments.stream().map(Expression::type).toList();
+        List<ScalarFunction> best = OverloadResolver.findBestOverloads(name, types, isOperator);
+        if (best.size() != 1) {
+            throw createResolutionError(name, types, isOperator, !best.isEmpty());
+        }
+        ScalarFunction function = best.getFirst();
+        List<Expression> converted = IntStream.range(0, arguments.size())
+                .mapToObj(i -> coercer.coerceImplicitly(
+                        arguments.get(i), function.parameterTypes().get(i)))
+                .toList();
+        return new Expression.Call(function.getSignature(), converted, function.resultType());
+    }
+
+    static SqlException createResolutionError(
+            String name, List<SqlType> types, boolean isOperator, boolean isAmbiguous) {
+        List<String> typeNames =
+                types.stream().map(type -> type.withoutTypmod().toString()).toList();
+        String problem = isAmbiguous ? "is not unique" : "does not exist";
+        String message = isOperator
+                ? "operator " + problem + ": " + (types.size() == 2 ? typeNames.getFirst() + " " : "") + name + " "
+                        + typeNames.getLast()
+                : "function " + name + "(" + String.join(", ", typeNames) + ") " + problem;
+        return new SqlException(isAmbiguous ? SqlState.AMBIGUOUS_FUNCTION : SqlState.UNDEFINED_FUNCTION, message)
+                .withHint("Cast the arguments explicitly, or see docs/functions.md for the supported signatures.");
+    }
+}

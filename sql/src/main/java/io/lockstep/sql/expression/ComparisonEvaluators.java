@@ -1,0 +1,88 @@
+package io.lockstep.sql.expression;
+
+import io.lockstep.sql.type.Interval;
+import io.lockstep.sql.type.Jsonb;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import io.lockstep.sql.type.Values;
+import java.util.List;
+
+/** Evaluates the comparison nodes in three-valued logic. */
+final class ComparisonEvaluators {
+    private ComparisonEvaluators() {}
+
+    static Evaluator compareValues(ComparisonOperator operator, SqlType type, Evaluator left, Evaluator right) {
+        boolean hasCanonicalValues = hasCanonicalValues(type);
+        return (row, context) -> {
+            Object leftValue = left.evaluate(row, context);
+            Object rightValue = right.evaluate(row, context);
+            if (leftValue == null || rightValue == null) {
+                return null;
+            }
+            return operator.matches(compare(leftValue, rightValue, hasCanonicalValues));
+        };
+    }
+
+    static Evaluator compareRows(ComparisonOperator operator, Evaluator[] left, Evaluator[] right) {
+        return (row, context) -> {
+            int order = 0;
+            for (int i = 0; i < left.length && order == 0; i++) {
+                Object leftValue = left[i].evaluate(row, context);
+                Object rightValue = right[i].evaluate(row, context);
+                if (leftValue == null || rightValue == null) {
+                    return null;
+                }
+                order = Values.compare(leftValue, rightValue);
+            }
+            return operator.matches(order);
+        };
+    }
+
+    static Evaluator compareWithArray(Expression.ArrayComparison node, Evaluator left, Evaluator array) {
+        boolean isAll = node.isAll();
+        boolean hasCanonicalValues = hasCanonicalValues(node.left().type());
+        boolean isMembershipTest = hasCanonicalValues
+                && node.operator() == (isAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
+        return (row, context) -> {
+            Object value = left.evaluate(row, context);
+            if (!(array.evaluate(row, context) instanceof List<?> elements)) {
+                return null;
+            }
+            if (value == null) {
+                return elements.isEmpty() ? (Object) isAll : null;
+            }
+            if (isMembershipTest && elements instanceof SearchableArray searchable) {
+                if (searchable.containsValue(value)) {
+                    return !isAll;
+                }
+                return searchable.containsValue(null) ? null : (Object) isAll;
+            }
+            Boolean result = isAll;
+            for (Object element : elements) {
+                if (element == null) {
+                    result = null;
+                } else if (node.operator().matches(compare(value, element, hasCanonicalValues)) != isAll) {
+                    return !isAll;
+                }
+            }
+            return result;
+        };
+    }
+
+    /** Equal intervals (1 day, 24 hours) and jsonb numbers (1.0, 1) can differ for {@link Values#compare}. */
+    private static boolean hasCanonicalValues(SqlType type) {
+        return !type.is(TypeKind.INTERVAL) && !type.is(TypeKind.JSONB);
+    }
+
+    private static int compare(Object left, Object right, boolean hasCanonicalValues) {
+        if (hasCanonicalValues) {
+            return Values.compare(left, right);
+        }
+        if (left instanceof String json) {
+            return Jsonb.areEqual(Jsonb.parse(json), Jsonb.parse((String) right)) ? 0 : 1;
+        }
+        return Long.compare(
+                Interval.fromValue(left).getTotalMicros(),
+                Interval.fromValue(right).getTotalMicros());
+    }
+}

@@ -1,0 +1,213 @@
+package io.lockstep.sql.expression;
+
+import com.google.common.primitives.Longs;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.function.AggregateFunction;
+import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.TypeKind;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds typed expressions for the analyzer: it resolves overloads and inserts conversions as PostgreSQL does. */
+public final class ExpressionFactory {
+    private final TypeCoercer coercer;
+    private final CallResolver calls;
+
+    /**
+     * Creates a factory for one statement.
+     *
+     * @param context supplies the time zone in which untyped literals are read
+     * @param onParameterTyped receives the inferred type and the index of each parameter of type unknown
+     */
+    public ExpressionFactory(EvaluationContext context, ObjIntConsumer<SqlType> onParameterTyped) {
+        coercer = new TypeCoercer(context, onParameterTyped);
+        calls = new CallResolver(coercer);
+    }
+
+    /** Returns an integer, bigint or numeric literal, whichever is the first that holds {@code text}. */
+    public static Expression createNumber(String text) {
+        Long integer = Longs.tryParse(text);
+        if (integer == null) {
+            return new Expression.Literal(TextFormat.parse(text, SqlType.NUMERIC, ZoneOffset.UTC), SqlType.NUMERIC);
+        }
+        return new Expression.Literal(integer, integer == integer.intValue() ? SqlType.INTEGER : SqlType.BIGINT);
+    }
+
+    /** Converts {@code expression} to {@code target}, or throws if {@code context} does not allow that. */
+    public Expression coerce(Expression expression, SqlType target, CastContext context) {
+        return coercer.coerce(expression, target, context);
+    }
+
+    /** Converts {@code expressions} to their common type. {@code construct}, such as UNION, appears in the error. */
+    public List<Expression> unify(List<Expression> expressions, String construct) {
+        return coercer.unify(expressions, construct);
+    }
+
+    /** Resolves a call by lower-case name, including {@code coalesce}, {@code nullif}, {@code greatest} and {@code least}. */
+    public Expression createCall(String name, List<Expression> arguments) {
+        if (name.equals("coalesce") && !arguments.isEmpty()) {
+            return createCoalesce(arguments);
+        }
+        if (name.equals("nullif") && arguments.size() == 2) {
+            Expression.Comparison equality =
+                    createComparison(ComparisonOperator.EQUAL, arguments.getFirst(), arguments.getLast());
+            SqlType type = equality.left().type();
+            return new Expression.Case(
+                    List.of(equality), List.of(new Expression.Literal(null, type)), equality.left(), type);
+        }
+        return calls.resolveFunction(name, arguments);
+    }
+
+    /** Resolves an infix operator. LIKE is {@code ~~}, ILIKE {@code ~~*}, and a subscript {@code []}. */
+    public Expression createOperator(String symbol, Expression left, Expression right) {
+        ComparisonOperator comparison = ComparisonOperator.findBySymbol(symbol);
+        return comparison != null
+                ? createComparison(comparison, left, right)
+                : calls.resolveOperator(symbol, List.of(left, right));
+    }
+
+    public Expression createPrefixOperator(String symbol, Expression operand) {
+        return calls.resolveOperator(symbol, List.of(operand));
+    }
+
+    public Expression.Comparison createComparison(ComparisonOperator operator, Expression left, Expression right) {
+        SqlType type = getComparisonType(operator, left.type(), right.type());
+        return new Expression.Comparison(
+                operator, coercer.coerceForComparison(left, type), coercer.coerceForComparison(right, type));
+    }
+
+    public Expression createIsDistinct(Expression left, Expression right) {
+        Expression.Comparison differs = createComparison(ComparisonOperator.NOT_EQUAL, left, right);
+        Expression nullnessDiffers = new Expression.Comparison(
+                ComparisonOperator.NOT_EQUAL,
+                new Expression.IsNull(differs.left()),
+                new Expression.IsNull(differs.right()));
+        return new Expression.Coalesce(List.of(differs, nullnessDiffers), SqlType.BOOLEAN);
+    }
+
+    public Expression createRowComparison(String symbol, List<Expression> left, List<Expression> right) {
+        if (left.size() != right.size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        ComparisonOperator operator = getComparisonOperator(symbol, "rows");
+        List<Expression.Comparison> pairs = IntStream.range(0, left.size())
+                .mapToObj(i -> createComparison(operator, left.get(i), right.get(i)))
+                .toList();
+        return switch (operator) {
+            case EQUAL -> new Expression.And(List.copyOf(pairs));
+            case NOT_EQUAL -> new Expression.Or(List.copyOf(pairs));
+            default ->
+                new Expression.RowComparison(
+                        operator,
+                        pairs.stream().map(Expression.Comparison::left).toList(),
+                        pairs.stream().map(Expression.Comparison::right).toList());
+        };
+    }
+
+    /** Returns {@code left symbol ANY (array)}, or ALL if {@code isAll}. */
+    public Expression createArrayComparison(String symbol, Expression left, Expression array, boolean isAll) {
+        if (array.type().category() != 'A' && !array.type().isUnknown()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "ANY and ALL require an array, not type " + array.type());
+        }
+        ComparisonOperator operator = getComparisonOperator(symbol, "ANY or ALL");
+        SqlType type = getComparisonType(operator, left.type(), array.type().elementType());
+        if (type.isArray()) {
+            throw SqlException.unsupported("a multidimensional array");
+        }
+        return new Expression.ArrayComparison(
+                operator,
+                coercer.coerceForComparison(left, type),
+                coercer.coerceForComparison(array, type.arrayType()),
+                isAll);
+    }
+
+    public Expression createIn(Expression left, List<Expression> candidates) {
+        SqlType common = left.type();
+        for (Expression candidate : candidates) {
+            common = common == null ? null : TypeCoercer.findCommonType(common, candidate.type());
+        }
+        if (candidates.size() == 1 || common == null || common.isArray()) {
+            List<Expression> equalities = candidates.stream()
+                    .map(candidate -> createOperator("=", left, candidate))
+                    .toList();
+            return equalities.size() == 1 ? equalities.getFirst() : new Expression.Or(equalities);
+        }
+        SqlType type = common.isUnknown() ? SqlType.TEXT : common;
+        List<Expression> elements = candidates.stream()
+                .map(candidate -> coercer.coerceImplicitly(candidate, type))
+                .toList();
+        return createArrayComparison("=", left, new Expression.ArrayConstructor(elements, type.arrayType()), false);
+    }
+
+    /** Returns a searched CASE. {@code otherwise} is null if there is no ELSE. */
+    public Expression createCase(
+            List<Expression> conditions, List<Expression> results, @Nullable Expression otherwise) {
+        // ELSE comes first because it has priority in the choice of the common type.
+        List<Expression> branches = new ArrayList<>(results);
+        branches.addFirst(otherwise != null ? otherwise : new Expression.Literal(null, SqlType.UNKNOWN));
+        List<Expression> unified = unify(branches, "CASE");
+        return new Expression.Case(
+                conditions.stream()
+                        .map(condition -> coercer.coerceImplicitly(condition, SqlType.BOOLEAN))
+                        .toList(),
+                List.copyOf(unified.subList(1, unified.size())),
+                unified.getFirst(),
+                unified.getFirst().type());
+    }
+
+    public Expression createCoalesce(List<Expression> operands) {
+        List<Expression> unified = unify(operands, "COALESCE");
+        return new Expression.Coalesce(unified, unified.getFirst().type());
+    }
+
+    /** Returns {@code ARRAY[elements]}. An empty one is an untyped literal, for a cast to give it a type. */
+    public Expression createArray(List<Expression> elements) {
+        return elements.isEmpty()
+                ? new Expression.Literal("{}", SqlType.UNKNOWN)
+                : calls.createArray(elements, "ARRAY");
+    }
+
+    public ResolvedAggregate resolveAggregate(AggregateFunction function, List<Expression> arguments) {
+        List<Expression> typed =
+                arguments.stream().map(calls::resolveUnknownAsText).toList();
+        SqlType type =
+                function.findResultType(typed.stream().map(Expression::type).toList());
+        if (type == null) {
+            throw CallResolver.createResolutionError(
+                    function.getSqlName(),
+                    arguments.stream().map(Expression::type).toList(),
+                    false,
+                    false);
+        }
+        return new ResolvedAggregate(
+                function == AggregateFunction.JSONB_AGG ? List.of(createCall("to_jsonb", typed)) : typed, type);
+    }
+
+    private static ComparisonOperator getComparisonOperator(String symbol, String operands) {
+        ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol);
+        if (operator == null) {
+            throw SqlException.unsupported("operator " + symbol + " with " + operands);
+        }
+        return operator;
+    }
+
+    private static SqlType getComparisonType(ComparisonOperator operator, SqlType left, SqlType right) {
+        SqlType type = TypeCoercer.findComparisonType(left, right);
+        if (type == null) {
+            throw CallResolver.createResolutionError(operator.symbol(), List.of(left, right), true, false);
+        }
+        if (type.kind() == TypeKind.JSONB && operator.commute() != operator) {
+            throw SqlException.unsupported("operator " + operator.symbol() + " on jsonb");
+        }
+        return type;
+    }
+}

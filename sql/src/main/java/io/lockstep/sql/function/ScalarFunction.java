@@ -1,0 +1,50 @@
+package io.lockstep.sql.function;
+
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One overload of a function or operator.
+ *
+ * @param isStrict whether a null argument gives null without a call of {@code body}
+ */
+public record ScalarFunction(
+        String name,
+        List<SqlType> parameterTypes,
+        SqlType resultType,
+        Volatility volatility,
+        boolean isStrict,
+        Body body) {
+    /** Returns the name by which stored expressions refer to this overload, such as {@code round(numeric,int4)}. */
+    public String getSignature() {
+        return parameterTypes.stream()
+                .map(type -> type.kind().catalogName() + (type.isArray() ? "[]" : ""))
+                .collect(Collectors.joining(",", name + "(", ")"));
+    }
+
+    /** An implementation. The fixed-arity forms avoid an argument array. */
+    public sealed interface Body {}
+
+    /** A strict, immutable function of one argument. */
+    @FunctionalInterface
+    public non-sealed interface Unary<A> extends Body {
+        @Nullable
+        Object apply(A value);
+    }
+
+    /** A strict, immutable function of two arguments. */
+    @FunctionalInterface
+    public non-sealed interface Binary<A, B> extends Body {
+        @Nullable
+        Object apply(A left, B right);
+    }
+
+    /** Any other function. */
+    @FunctionalInterface
+    public non-sealed interface General extends Body {
+        @Nullable
+        Object apply(Object[] arguments, EvaluationContext context);
+    }
+}

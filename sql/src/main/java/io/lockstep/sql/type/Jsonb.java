@@ -1,0 +1,117 @@
+package io.lockstep.sql.type;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.Utf8;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Parses JSON and prints jsonb's canonical text: keys without duplicates, ordered by length and then by bytes. */
+public final class Jsonb {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
+    private static final Comparator<String> KEY_ORDER =
+            Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Values::compareText);
+
+    private Jsonb() {}
+
+    public static JsonNode parse(String text) {
+        String problem = "The input is empty.";
+        try {
+            JsonNode node = MAPPER.readTree(text);
+            if (!node.isMissingNode()) {
+                return node;
+            }
+        } catch (JsonProcessingException e) {
+            problem = e.getOriginalMessage();
+        } catch (NumberFormatException _) {
+            throw Numerics.createOverflowError();
+        }
+        throw createSyntaxError(problem);
+    }
+
+    /** Compares structurally, and numbers by value. */
+    public static boolean areEqual(JsonNode left, JsonNode right) {
+        return left.equals(
+                (a, b) -> a.isNumber() && b.isNumber()
+                        ? a.decimalValue().compareTo(b.decimalValue())
+                        : a.equals(b) ? 0 : 1,
+                right);
+    }
+
+    public static String format(JsonNode node) {
+        StringBuilder output = new StringBuilder();
+        appendNode(output, node);
+        return output.toString();
+    }
+
+    private static void appendNode(StringBuilder output, JsonNode node) {
+        switch (node.getNodeType()) {
+            case OBJECT -> appendObject(output, node);
+            case ARRAY -> {
+                output.append('[');
+                for (int i = 0; i < node.size(); i++) {
+                    appendNode(output.append(i == 0 ? "" : ", "), node.get(i));
+                }
+                output.append(']');
+            }
+            case STRING -> appendString(output, checkString(node.textValue()));
+            case NUMBER -> output.append(Numerics.normalize(node.decimalValue()).toPlainString());
+            default -> output.append(node.asText());
+        }
+        Values.checkLength(output.length());
+    }
+
+    private static void appendObject(StringBuilder output, JsonNode object) {
+        List<String> keys = object.properties().stream()
+                .map(property -> checkString(property.getKey()))
+                .sorted(KEY_ORDER)
+                .toList();
+        output.append('{');
+        for (int i = 0; i < keys.size(); i++) {
+            appendString(output.append(i == 0 ? "" : ", "), keys.get(i));
+            appendNode(output.append(": "), object.get(keys.get(i)));
+        }
+        output.append('}');
+    }
+
+    private static String checkString(String text) {
+        if (text.indexOf('\0') >= 0) {
+            throw new SqlException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
+                    .withDetail("U+0000 cannot be converted to text.");
+        }
+        if (text.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            throw createSyntaxError("A Unicode surrogate is unpaired.");
+        }
+        return text;
+    }
+
+    private static void appendString(StringBuilder output, String text) {
+        output.append('"');
+        for (int i = 0; i < text.length(); i++) {
+            char character = text.charAt(i);
+            int escapeIndex = "\"\\\b\f\n\r\t".indexOf(character);
+            if (escapeIndex >= 0) {
+                output.append('\\').append("\"\\bfnrt".charAt(escapeIndex));
+            } else if (character < ' ') {
+                output.append("\\u").append(HexFormat.of().toHexDigits(character));
+            } else {
+                output.append(character);
+            }
+        }
+        output.append('"');
+    }
+
+    private static SqlException createSyntaxError(String detail) {
+        return new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+                .withDetail(detail);
+    }
+}

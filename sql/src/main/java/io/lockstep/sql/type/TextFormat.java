@@ -1,0 +1,152 @@
+package io.lockstep.sql.type;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** PostgreSQL's text input and output of every type. */
+public final class TextFormat {
+    private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{4}(?:-?\\p{XDigit}{4}){7}");
+    private static final Pattern BYTEA_TOKEN = Pattern.compile("([^\\\\]+)|\\\\(\\\\)|\\\\([0-3][0-7]{2})?");
+    private static final int MAX_NAME_LENGTH = 63;
+
+    private TextFormat() {}
+
+    /** Parses {@code text} and applies the typmod of {@code type} as an assignment does. */
+    public static Object parse(String text, SqlType type, ZoneId zone) {
+        if (type.isArray()) {
+            return ArrayText.parse(text, type.elementType(), zone);
+        }
+        TypeKind kind = type.kind();
+        Object value = switch (kind) {
+            case SMALLINT, INTEGER, BIGINT, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
+                NumberText.parseInteger(text, kind);
+            case TEXT, VARCHAR, BPCHAR, UNKNOWN -> checkText(text);
+            case NAME -> Typmods.apply(checkText(text), SqlType.varchar(MAX_NAME_LENGTH), true);
+            case CHAR -> Typmods.apply(checkText(text), SqlType.varchar(1), true);
+            case NUMERIC -> NumberText.parseNumeric(text);
+            case REAL, DOUBLE -> NumberText.parseFloatingPoint(text, kind);
+            case BOOLEAN -> parseBoolean(text);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, kind, zone);
+            case INTERVAL -> IntervalFormat.parse(text).toValue();
+            case UUID -> parseUuid(text);
+            case BYTEA -> parseBytea(text);
+            case JSONB -> Jsonb.format(Jsonb.parse(text));
+            case JSON -> {
+                Jsonb.parse(text);
+                yield text;
+            }
+            case INT2VECTOR, OIDVECTOR ->
+                Splitter.on(' ')
+                        .omitEmptyStrings()
+                        .splitToStream(text)
+                        .map(element -> parse(element, type.elementType(), zone))
+                        .toList();
+            case VOID -> "";
+        };
+        return Typmods.apply(value, type, false);
+    }
+
+    /** Formats {@code value}. A {@code reg*} value prints as a number: only a cast to text resolves its name. */
+    public static String format(Object value, SqlType type, ZoneId zone) {
+        return switch (value) {
+            case String text ->
+                type.kind() == TypeKind.BPCHAR && type.typmod() >= 0
+                        ? text + " ".repeat(Math.max(0, type.maxLength() - text.codePointCount(0, text.length())))
+                        : text;
+            case Long number -> type.category() == 'D' ? formatDateTime(number, type.kind(), zone) : number.toString();
+            case BigDecimal number -> number.toPlainString();
+            case Double number -> NumberText.formatFloatingPoint(number, type.kind());
+            case Boolean flag -> flag ? "t" : "f";
+            case UUID uuid -> uuid.toString();
+            case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
+            case List<?> elements when type.isArray() -> ArrayText.format(elements, type.elementType(), zone);
+            case List<?> fields when type.is(TypeKind.INTERVAL) -> IntervalFormat.format(Interval.fromValue(fields));
+            case List<?> vector -> vector.stream().map(String::valueOf).collect(Collectors.joining(" "));
+            default -> throw new IllegalArgumentException("not a value of type " + type + ": " + value.getClass());
+        };
+    }
+
+    private static String formatDateTime(long value, TypeKind kind, ZoneId zone) {
+        byte[] buffer = new byte[AsciiWriter.MAX_LENGTH];
+        int length = switch (kind) {
+            case DATE -> AsciiWriter.writeDate(buffer, 0, value);
+            case TIME -> AsciiWriter.writeTime(buffer, 0, value);
+            case TIMESTAMP -> AsciiWriter.writeTimestamp(buffer, 0, value);
+            default -> AsciiWriter.writeTimestampTz(buffer, 0, value, DateTimes.getOffsetSeconds(value, zone));
+        };
+        return new String(buffer, 0, length, US_ASCII);
+    }
+
+    private static String checkText(String text) {
+        if (text.indexOf('\0') >= 0) {
+            throw new SqlException(
+                    SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": 0x00");
+        }
+        return text;
+    }
+
+    private static boolean parseBoolean(String input) {
+        return switch (input.trim().toLowerCase(Locale.ROOT)) {
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+            default -> throw createSyntaxError(input, TypeKind.BOOLEAN);
+        };
+    }
+
+    private static UUID parseUuid(String input) {
+        String text = input.startsWith("{") && input.endsWith("}") ? input.substring(1, input.length() - 1) : input;
+        if (!UUID_DIGITS.matcher(text).matches()) {
+            throw createSyntaxError(input, TypeKind.UUID);
+        }
+        String digits = text.replace("-", "");
+        return new UUID(HexFormat.fromHexDigitsToLong(digits, 0, 16), HexFormat.fromHexDigitsToLong(digits, 16, 32));
+    }
+
+    private static byte[] parseBytea(String text) {
+        if (text.startsWith("\\x")) {
+            return parseHex(text.substring(2));
+        }
+        ByteWriter output = new ByteWriter();
+        for (Matcher token = BYTEA_TOKEN.matcher(text); token.find(); ) {
+            if (token.group(1) != null) {
+                output.writeBytes(token.group(1).getBytes(UTF_8));
+            } else if (token.group(2) != null) {
+                output.writeByte('\\');
+            } else if (token.group(3) != null) {
+                output.writeByte(Integer.parseInt(token.group(3), 8));
+            } else {
+                throw createSyntaxError(text, TypeKind.BYTEA);
+            }
+        }
+        return output.toByteArray();
+    }
+
+    private static byte[] parseHex(String digits) {
+        try {
+            return HexFormat.of().parseHex(CharMatcher.whitespace().removeFrom(digits));
+        } catch (IllegalArgumentException e) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid hexadecimal data: " + e.getMessage());
+        }
+    }
+
+    static SqlException createSyntaxError(String input, TypeKind kind) {
+        return new SqlException(
+                SqlState.INVALID_TEXT_REPRESENTATION,
+                "invalid input syntax for type " + kind.displayName() + ": \"" + input + "\"");
+    }
+}
