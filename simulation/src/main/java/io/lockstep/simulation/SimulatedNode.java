@@ -1,0 +1,135 @@
+package io.lockstep.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.lockstep.storage.StateStoreFactory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: a disk and state stores that outlive the one process that may be running on it. */
+public final class SimulatedNode {
+    private static final int DEFAULT_LOOP_COUNT = 3;
+
+    private final Simulation simulation;
+    private final int nodeId;
+    private final SimulatedDisk disk;
+    private final SimulatedStateStores stateStores;
+    private @Nullable SimulatedProcess process;
+    private Consumer<Throwable> haltHandler;
+    private long wallClockOffsetMicros;
+    private long maxBlockingNanos = MICROSECONDS.toNanos(500);
+
+    /** The durable content of a machine at one instant. */
+    public static final class StorageImage {
+        public static final StorageImage EMPTY = new StorageImage(Map.of(), Map.of());
+
+        private final Map<String, byte[]> files;
+        private final Map<String, ImmutableByteMap> stores;
+
+        private StorageImage(Map<String, byte[]> files, Map<String, ImmutableByteMap> stores) {
+            this.files = files;
+            this.stores = stores;
+        }
+    }
+
+    SimulatedNode(Simulation simulation, int nodeId) {
+        this.simulation = simulation;
+        this.nodeId = nodeId;
+        this.disk = new SimulatedDisk(simulation.random());
+        this.stateStores = new SimulatedStateStores(disk);
+        this.haltHandler = cause -> {
+            throw new AssertionError("node " + nodeId + " halted", cause);
+        };
+    }
+
+    public int nodeId() {
+        return nodeId;
+    }
+
+    public SimulatedDisk disk() {
+        return disk;
+    }
+
+    public StateStoreFactory stateStores() {
+        return stateStores;
+    }
+
+    /** Starts a process. The caller builds the roles on the returned runtime. */
+    public SimulatedProcess start() {
+        return start(DEFAULT_LOOP_COUNT);
+    }
+
+    public SimulatedProcess start(int loopCount) {
+        checkState(process == null, "node %s is already running", nodeId);
+        process = new SimulatedProcess(simulation, this, loopCount);
+        return process;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Returns the running process. */
+    public SimulatedProcess process() {
+        return requireNonNull(process, "the node is not running");
+    }
+
+    /** Cuts the power: the process ends, and writes that were not synced are dropped or torn. */
+    public void crash() {
+        kill();
+        disk.dropUnsyncedWrites();
+    }
+
+    /** Ends the process as SIGKILL does: unsynced file writes stay in the page cache, and memtables are lost. */
+    public void kill() {
+        SimulatedProcess killed = process;
+        process = null;
+        if (killed != null) {
+            killed.terminate();
+        }
+        stateStores.dropUnflushedBatches(simulation.random());
+    }
+
+    /** Returns what a power loss now would be sure to keep. */
+    public StorageImage captureStorage() {
+        return new StorageImage(disk.captureFiles(), stateStores.captureStores());
+    }
+
+    /** Replaces the storage of a stopped node with an old image, or with {@link StorageImage#EMPTY}. */
+    public void restoreStorage(StorageImage image) {
+        checkState(process == null, "node %s is running", nodeId);
+        disk.restoreFiles(image.files);
+        stateStores.restoreStores(image.stores);
+    }
+
+    public void shiftWallClock(Duration offset) {
+        wallClockOffsetMicros += MICROSECONDS.convert(offset);
+    }
+
+    /** Sets the longest time that blocking work takes, to model a slow disk. */
+    public void setMaxBlockingTime(Duration duration) {
+        maxBlockingNanos = duration.toNanos();
+    }
+
+    /** Sets what runs after {@link NodeRuntime#halt} has killed the process. By default the run fails. */
+    public void setHaltHandler(Consumer<Throwable> handler) {
+        haltHandler = handler;
+    }
+
+    void halt(Throwable cause) {
+        kill();
+        haltHandler.accept(cause);
+    }
+
+    long wallClockOffsetMicros() {
+        return wallClockOffsetMicros;
+    }
+
+    long maxBlockingNanos() {
+        return maxBlockingNanos;
+    }
+}
