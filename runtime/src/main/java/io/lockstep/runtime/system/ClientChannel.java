@@ -1,0 +1,144 @@
+package io.lockstep.runtime.system;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.base.Throwables;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adapts a client's socket to a {@link Connection}. */
+final class ClientChannel extends ChannelInboundHandlerAdapter implements Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientChannel.class);
+    private static final WriteBufferWaterMark OUTPUT_LIMITS = new WriteBufferWaterMark(64 << 10, 256 << 10);
+    private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    private final Channel channel;
+    private final int lane;
+    private final EventLoop loop;
+    private final @Nullable SslContext tls;
+    private final Function<Connection, ConnectionHandler> acceptor;
+    private @Nullable ConnectionHandler handler;
+
+    ClientChannel(
+            Channel channel,
+            int lane,
+            EventLoop loop,
+            @Nullable SslContext tls,
+            Function<Connection, ConnectionHandler> acceptor) {
+        this.channel = channel;
+        this.lane = lane;
+        this.loop = loop;
+        this.tls = tls;
+        this.acceptor = acceptor;
+        channel.config().setWriteBufferWaterMark(OUTPUT_LIMITS);
+    }
+
+    @Override
+    public int lane() {
+        return lane;
+    }
+
+    @Override
+    public ByteBuf allocate(int initialCapacity) {
+        return channel.alloc().ioBuffer(initialCapacity);
+    }
+
+    @Override
+    public void write(ByteBuf bytes) {
+        Sockets.send(channel, bytes);
+    }
+
+    @Override
+    public boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    @Override
+    public void setReading(boolean enabled) {
+        channel.config().setAutoRead(enabled);
+    }
+
+    @Override
+    public boolean isLoopback() {
+        return Sockets.isLoopback(channel);
+    }
+
+    @Override
+    public boolean supportsTls() {
+        return tls != null;
+    }
+
+    @Override
+    public void startTls() {
+        channel.pipeline().addFirst(requireNonNull(tls).newHandler(channel.alloc()));
+    }
+
+    @Override
+    public void close() {
+        Cancellable timeout = loop.schedule(CLOSE_TIMEOUT_NANOS, () -> Sockets.close(channel));
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
+            timeout.cancel();
+            Sockets.close(channel);
+        });
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        handler = acceptor.apply(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        requireNonNull(handler).onData((ByteBuf) bytes);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        requireNonNull(handler).onReadComplete();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        // Deferred, because Netty raises this event inside write(), where the handler does not expect a call.
+        if (channel.isWritable()) {
+            loop.execute(() -> channel.pipeline().fireUserEventTriggered(OUTPUT_LIMITS));
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof WriteBufferWaterMark && channel.isWritable()) {
+            requireNonNull(handler).onWritable();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        requireNonNull(handler).onClosed();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (Throwables.getRootCause(cause) instanceof IOException) {
+            LOG.debug("Connection from {} failed: {}", channel.remoteAddress(), cause.toString());
+        } else {
+            LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
+        }
+        Sockets.close(channel);
+    }
+}

@@ -1,0 +1,107 @@
+package io.lockstep.runtime.system;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.system.PeerProtocol.Hello;
+import io.lockstep.runtime.system.PeerProtocol.Transcript;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.FixedLengthFrameDecoder;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.security.MessageDigest;
+import java.util.Arrays;
+
+/** The acceptor's side of the handshake in {@link PeerProtocol}. It then hands over to a {@link PeerReceiver}. */
+final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
+    private final PeerNetwork network;
+    private final PeerSettings settings;
+    private final Channel channel;
+    private final Cancellable timeout;
+    private final byte[] nonce = PeerProtocol.createNonce();
+    private boolean hasPreamble;
+
+    private PeerAcceptor(PeerNetwork network, Channel channel) {
+        this.network = network;
+        this.settings = network.settings();
+        this.channel = channel;
+        this.timeout = network.loop(0).schedule(PeerProtocol.HANDSHAKE_TIMEOUT_NANOS, () -> Sockets.close(channel));
+    }
+
+    static void accept(PeerNetwork network, Channel channel) {
+        channel.pipeline()
+                .addLast(new FixedLengthFrameDecoder(PeerProtocol.PREAMBLE_BYTES), new PeerAcceptor(network, channel));
+        var _ = network.loop(0).io().register(channel);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        if (hasPreamble) {
+            authenticate(PeerProtocol.HELLO_CODEC.decode(ByteBufUtil.getBytes(frame)));
+        } else {
+            hasPreamble = true;
+            readPreamble(frame);
+        }
+    }
+
+    private void readPreamble(ByteBuf preamble) {
+        checkArgument(preamble.readInt() == PeerProtocol.MAGIC, "it is not a Lockstep node");
+        short version = preamble.readShort();
+        checkArgument(
+                version == PeerProtocol.VERSION,
+                "its peer protocol version is %s, not %s",
+                version,
+                PeerProtocol.VERSION);
+        SystemEventLoop loop = network.loop(preamble.readUnsignedByte());
+        boolean usesTls = preamble.readBoolean();
+        checkArgument(usesTls || (Sockets.isLoopback(channel) && !settings.tlsOnLoopback()), "it does not use TLS");
+        // Reading on the loop of the destination endpoints avoids a thread hand-off per frame.
+        channel.deregister().addListener(_ -> loop.io().register(channel).addListener(_ -> sendNonce(usesTls)));
+    }
+
+    private void sendNonce(boolean usesTls) {
+        if (!channel.isActive()) {
+            return;
+        }
+        channel.pipeline()
+                .replace(
+                        FixedLengthFrameDecoder.class,
+                        null,
+                        PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES));
+        Sockets.send(channel, Unpooled.wrappedBuffer(nonce));
+        if (usesTls) {
+            channel.pipeline().addFirst(settings.secret().tlsContexts().server().newHandler(channel.alloc()));
+        }
+    }
+
+    private void authenticate(Hello hello) {
+        Transcript transcript = hello.transcript();
+        checkArgument(
+                Arrays.equals(transcript.acceptorNonce(), nonce)
+                        && MessageDigest.isEqual(hello.proof(), transcript.signAsDialer(settings.secret())),
+                "it does not have this cluster's secret");
+        checkArgument(
+                transcript.acceptorId() == settings.nodeId(),
+                "it expects node %s at this address",
+                transcript.acceptorId());
+        timeout.cancel();
+        network.setPeerAddress(transcript.dialerId(), transcript.dialerAddress());
+        channel.pipeline().replace(this, null, new PeerReceiver(network, transcript.dialerId()));
+        channel.pipeline()
+                .replace(
+                        LengthFieldBasedFrameDecoder.class,
+                        null,
+                        PeerProtocol.createFrameDecoder(PeerProtocol.MAX_FRAME_BYTES));
+        byte[] proof = transcript.signAsAcceptor(settings.secret());
+        Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), proof, proof.length));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        network.rejectConnection(channel, cause);
+    }
+}

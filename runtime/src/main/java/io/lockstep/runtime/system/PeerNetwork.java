@@ -1,0 +1,162 @@
+package io.lockstep.runtime.system;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.RateLimiter;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.MessageHandler;
+import io.lockstep.runtime.Network;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes messages to local endpoints by reference, and to other nodes over TCP. */
+final class PeerNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+
+    record Metrics(Counter sentFrames, Counter sentBytes, Counter droppedMessages) {}
+
+    private final PeerSettings settings;
+    private final List<SystemEventLoop> loops;
+    private final Metrics metrics;
+    private final Map<Address, MessageHandler> handlers = new ConcurrentHashMap<>();
+    private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
+    /** By loop index; each map belongs to its loop. */
+    private final List<Long2ObjectMap<PeerLink>> links = new ArrayList<>();
+
+    private final AtomicLong nextEphemeralId = new AtomicLong(new SecureRandom().nextLong(1L << 32, 1L << 55));
+    private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
+
+    PeerNetwork(PeerSettings settings, List<SystemEventLoop> loops, MeterRegistry registry) {
+        this.settings = settings;
+        this.loops = loops;
+        this.metrics = new Metrics(
+                registry.counter("lockstep.peer.sent.frames"),
+                registry.counter("lockstep.peer.sent.bytes"),
+                registry.counter("lockstep.peer.dropped.messages"));
+        loops.forEach(_ -> links.add(new Long2ObjectOpenHashMap<>()));
+    }
+
+    PeerSettings settings() {
+        return settings;
+    }
+
+    Metrics metrics() {
+        return metrics;
+    }
+
+    SystemEventLoop loop(int lane) {
+        return loops.get(lane % loops.size());
+    }
+
+    @Override
+    public Endpoint bind(Address address, MessageHandler handler) {
+        checkArgument(address.nodeId() == settings.nodeId(), "%s is not on node %s", address, settings.nodeId());
+        checkState(handlers.putIfAbsent(address, handler) == null, "%s is already bound", address);
+        return new BoundEndpoint(address);
+    }
+
+    @Override
+    public Endpoint bindEphemeral(int lane, MessageHandler handler) {
+        return bind(new Address(settings.nodeId(), lane, nextEphemeralId.getAndIncrement()), handler);
+    }
+
+    @Override
+    public void setPeerAddress(int nodeId, String hostAndPort) {
+        peerAddresses.put(nodeId, hostAndPort);
+    }
+
+    /** Blocks on name resolution. */
+    InetSocketAddress resolvePeer(int nodeId) throws UnknownHostException {
+        String address = peerAddresses.get(nodeId);
+        if (address == null) {
+            throw new UnknownHostException("node " + nodeId + " has no known address");
+        }
+        HostAndPort parsed = HostAndPort.fromString(address);
+        return new InetSocketAddress(InetAddress.getAllByName(parsed.getHost())[0], parsed.getPort());
+    }
+
+    void deliver(Address sender, Address destination, Message message) {
+        SystemEventLoop loop = loop(destination.lane());
+        if (loop.isCurrentThread()) {
+            loop.runGuarded(() -> dispatch(sender, destination, message));
+        } else {
+            loop.execute(() -> dispatch(sender, destination, message));
+        }
+    }
+
+    void rejectConnection(Channel channel, Throwable cause) {
+        if (rejectionLogLimiter.tryAcquire()) {
+            LOG.warn(
+                    "Closing the peer connection from {}: {}",
+                    channel.remoteAddress(),
+                    cause.getMessage(),
+                    cause.getCause());
+        }
+        Sockets.close(channel);
+    }
+
+    private void dispatch(Address sender, Address destination, Message message) {
+        MessageHandler handler = handlers.get(destination);
+        if (handler != null) {
+            handler.onMessage(sender, message);
+        }
+    }
+
+    private final class BoundEndpoint implements Endpoint {
+        private final Address address;
+
+        BoundEndpoint(Address address) {
+            this.address = address;
+        }
+
+        @Override
+        public Address address() {
+            return address;
+        }
+
+        @Override
+        public SystemEventLoop loop() {
+            return PeerNetwork.this.loop(address.lane());
+        }
+
+        @Override
+        public void send(Address destination, Message message) {
+            if (destination.nodeId() == address.nodeId()) {
+                PeerNetwork.this.loop(destination.lane()).execute(() -> dispatch(address, destination, message));
+            } else {
+                findLink(destination).send(address, destination, message);
+            }
+        }
+
+        /** Lanes that share a loop here share a link. A peer with another loop count hands messages over itself. */
+        private PeerLink findLink(Address destination) {
+            int lane = destination.lane() % loops.size();
+            long key = (long) destination.nodeId() * loops.size() + lane;
+            return links.get(address.lane() % loops.size())
+                    .computeIfAbsent(key, _ -> new PeerLink(PeerNetwork.this, loop(), destination.nodeId(), lane));
+        }
+
+        @Override
+        public void close() {
+            handlers.remove(address);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.lockstep.runtime.system;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.Codec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.security.SecureRandom;
+
+/**
+ * The byte layout of a peer connection, which carries messages from the dialer to the acceptor.
+ *
+ * <pre>
+ * dialer:   magic (int), version (short), lane (byte), TLS flag (byte)
+ * acceptor: nonce
+ * ... TLS starts here, if flagged. All later data is in frames: length (int), content.
+ * dialer:   {@link Hello}
+ * acceptor: its proof
+ * dialer:   frames of (destination lane and endpoint, source lane and endpoint, message)*
+ * </pre>
+ */
+final class PeerProtocol {
+    static final int MAGIC = 0x4C4B5350;
+    static final short VERSION = 1;
+    static final int PREAMBLE_BYTES = 8;
+    static final int NONCE_BYTES = 16;
+    static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
+    static final int MAX_FRAME_BYTES = 2 * Endpoint.MAX_MESSAGE_BYTES;
+    static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(15);
+    static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
+    static final Codec<Hello> HELLO_CODEC = Codec.of(Hello.class);
+    private static final SecureRandom NONCE_SOURCE = new SecureRandom();
+
+    /** What both sides sign. Each contributes a nonce, so neither proof can be replayed. */
+    record Transcript(int dialerId, String dialerAddress, byte[] dialerNonce, int acceptorId, byte[] acceptorNonce) {
+        byte[] signAsDialer(ClusterSecret secret) {
+            return secret.sign("dialer", Codec.of(Transcript.class).encode(this));
+        }
+
+        byte[] signAsAcceptor(ClusterSecret secret) {
+            return secret.sign("acceptor", Codec.of(Transcript.class).encode(this));
+        }
+    }
+
+    record Hello(Transcript transcript, byte[] proof) {}
+
+    private PeerProtocol() {}
+
+    static byte[] createNonce() {
+        byte[] nonce = new byte[NONCE_BYTES];
+        NONCE_SOURCE.nextBytes(nonce);
+        return nonce;
+    }
+
+    static ByteBuf createFrame(ByteBufAllocator allocator, byte[] content, int length) {
+        return allocator.ioBuffer(Integer.BYTES + length).writeInt(length).writeBytes(content, 0, length);
+    }
+
+    static ChannelHandler createFrameDecoder(int maxFrameBytes) {
+        return new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, Integer.BYTES, 0, Integer.BYTES);
+    }
+}

@@ -1,0 +1,138 @@
+package io.lockstep.runtime.system;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** An event loop on its own thread. An iteration handles IO and timers, then queued tasks, then the flushes. */
+final class SystemEventLoop implements EventLoop {
+    private final Thread thread;
+    private final ManualIoEventLoop io;
+    private final Executor blockingExecutor;
+    private final Consumer<Throwable> onFatalError;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final Queue<Runnable> localTasks = new ArrayDeque<>();
+    private final Queue<Runnable> afterEventTasks = new ArrayDeque<>();
+    private final Queue<Runnable> socketFlushes = new ArrayDeque<>();
+
+    SystemEventLoop(String name, Executor blockingExecutor, Consumer<Throwable> onFatalError) {
+        this.thread = new Thread(this::run, name);
+        this.io = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+        this.blockingExecutor = blockingExecutor;
+        this.onFatalError = onFatalError;
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    void stop() {
+        io.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    }
+
+    io.netty.channel.EventLoop io() {
+        return io;
+    }
+
+    boolean isCurrentThread() {
+        return io.inEventLoop();
+    }
+
+    @Override
+    public long nowNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallClockMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (isCurrentThread()) {
+            localTasks.add(task);
+        } else {
+            io.execute(() -> runGuarded(task));
+        }
+    }
+
+    @Override
+    public void executeAfterEvents(Runnable task) {
+        afterEventTasks.add(task);
+    }
+
+    /** Runs {@code flush} last in this iteration, so that one socket write carries the output of every role. */
+    void scheduleSocketFlush(Runnable flush) {
+        socketFlushes.add(flush);
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        Future<?> timer = io.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS);
+        return () -> timer.cancel(false);
+    }
+
+    @Override
+    public <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        blockingExecutor.execute(() -> runGuarded(() -> {
+            Runnable callback;
+            try {
+                T result = work.call();
+                callback = () -> onSuccess.accept(result);
+            } catch (Exception e) {
+                callback = () -> onFailure.accept(e);
+            }
+            execute(callback);
+        }));
+    }
+
+    void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            onFatalError.accept(e);
+        }
+    }
+
+    private void run() {
+        while (!io.isTerminated()) {
+            // Only the tasks queued so far, so that a task which requeues itself cannot starve IO.
+            for (int remaining = localTasks.size(); remaining > 0; remaining--) {
+                runGuarded(localTasks.remove());
+            }
+            drain(afterEventTasks);
+            drain(socketFlushes);
+            if (localTasks.isEmpty()) {
+                io.run(0);
+            } else {
+                io.runNow();
+            }
+        }
+    }
+
+    private void drain(Queue<Runnable> tasks) {
+        while (!tasks.isEmpty()) {
+            runGuarded(tasks.remove());
+        }
+    }
+}

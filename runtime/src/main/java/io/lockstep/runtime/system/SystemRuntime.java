@@ -1,0 +1,125 @@
+package io.lockstep.runtime.system;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterators;
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.Disk;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Network;
+import io.lockstep.runtime.NodeRuntime;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The runtime of a node process. Its loops run nothing before {@link #start}, so one thread can build all roles. */
+public final class SystemRuntime implements NodeRuntime, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SystemRuntime.class);
+    private static final int BLOCKING_THREAD_COUNT = 48;
+    private static final int HALT_EXIT_CODE = 70;
+
+    private final List<SystemEventLoop> loops;
+    private final ExecutorService blockingExecutor = Executors.newFixedThreadPool(
+            BLOCKING_THREAD_COUNT,
+            Thread.ofPlatform().name("blocking-", 0).daemon().factory());
+    private final PeerNetwork network;
+    private final Disk disk;
+    private final MeterRegistry metrics;
+
+    public SystemRuntime(PeerSettings peerSettings, int loopCount, Disk disk, MeterRegistry metrics) {
+        checkArgument(
+                loopCount >= 1 && loopCount <= LANE_COUNT,
+                "the event loop count must be between 1 and %s, not %s",
+                LANE_COUNT,
+                loopCount);
+        this.loops = IntStream.range(0, loopCount)
+                .mapToObj(index -> new SystemEventLoop("loop-" + index, blockingExecutor, this::halt))
+                .toList();
+        this.network = new PeerNetwork(peerSettings, loops, metrics);
+        this.disk = disk;
+        this.metrics = metrics;
+    }
+
+    public void start() {
+        loops.forEach(SystemEventLoop::start);
+    }
+
+    public InetSocketAddress listenForPeers(InetSocketAddress address) throws IOException {
+        if (!address.getAddress().isLoopbackAddress()) {
+            // Deriving the certificate takes long enough to cause elections if it ran on a loop.
+            network.settings().secret().tlsContexts();
+        }
+        return Sockets.listen(loops.getFirst(), address, channel -> PeerAcceptor.accept(network, channel));
+    }
+
+    /** Spreads client connections over {@code lanes}, and calls {@code acceptor} on the loop of each connection. */
+    public InetSocketAddress listenForClients(
+            InetSocketAddress address,
+            List<Integer> lanes,
+            @Nullable SslContext tls,
+            Function<Connection, ConnectionHandler> acceptor)
+            throws IOException {
+        Iterator<Integer> nextLanes = Iterators.cycle(lanes);
+        return Sockets.listen(loops.getLast(), address, channel -> {
+            int lane = nextLanes.next();
+            channel.pipeline().addLast(new ClientChannel(channel, lane, loop(lane), tls, acceptor));
+            var _ = network.loop(lane).io().register(channel);
+        });
+    }
+
+    @Override
+    public int nodeId() {
+        return network.settings().nodeId();
+    }
+
+    @Override
+    public int loopCount() {
+        return loops.size();
+    }
+
+    @Override
+    public EventLoop loop(int lane) {
+        return network.loop(lane);
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public Disk disk() {
+        return disk;
+    }
+
+    @Override
+    public MeterRegistry metrics() {
+        return metrics;
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        try {
+            LOG.error("Node {} stops because its state cannot be trusted", nodeId(), cause);
+        } finally {
+            Runtime.getRuntime().halt(HALT_EXIT_CODE);
+        }
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(SystemEventLoop::stop);
+        blockingExecutor.shutdownNow();
+    }
+}

@@ -1,0 +1,98 @@
+package io.lockstep.runtime.system;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PeerNetworkTest {
+    private static final String SECRET = "a".repeat(32);
+    private static final Address ECHO = new Address(1, 1, 1);
+
+    record Payload(byte[] bytes) implements Message {}
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "true, 10", "false, 20000000", "true, 20000000"})
+    void echoesBetweenAuthenticatedNodes(boolean tls, int size) throws Exception {
+        byte[] bytes = new byte[size];
+        new Random(1).nextBytes(bytes);
+        Optional<Message> response = callEcho(SECRET, tls, tls, new Payload(bytes), 60);
+        assertThat(Arrays.mismatch(((Payload) response.orElseThrow()).bytes(), bytes))
+                .isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesNodeWithAnotherSecret(boolean tls) throws Exception {
+        assertThat(callEcho("b".repeat(32), tls, tls, new Payload(new byte[1]), 2))
+                .isEmpty();
+    }
+
+    @Test
+    void refusesPlaintextWhereTlsIsRequired() throws Exception {
+        assertThat(callEcho(SECRET, false, true, new Payload(new byte[1]), 2)).isEmpty();
+    }
+
+    private Optional<Message> callEcho(
+            String callerSecret, boolean callerTls, boolean serverTls, Message request, int timeoutSeconds)
+            throws Exception {
+        InetSocketAddress serverAddress = findFreeAddress();
+        try (SystemRuntime server = startNode(1, serverAddress, SECRET, serverTls);
+                SystemRuntime caller = startNode(0, findFreeAddress(), callerSecret, callerTls)) {
+            AtomicBoolean delivered = new AtomicBoolean();
+            RpcEndpoint.bind(server.network(), ECHO, (_, message, responder) -> {
+                delivered.set(true);
+                responder.accept(message);
+            });
+            caller.network().setPeerAddress(1, "127.0.0.1:" + serverAddress.getPort());
+            RpcEndpoint client = RpcEndpoint.bindClient(caller.network(), 0);
+            CompletableFuture<Message> response = new CompletableFuture<>();
+            caller.loop(0)
+                    .execute(() -> client.call(
+                            ECHO,
+                            request,
+                            SECONDS.toNanos(timeoutSeconds),
+                            response::complete,
+                            () -> response.complete(null)));
+            assertThat(response.get() != null).isEqualTo(delivered.get());
+            return Optional.ofNullable(response.get());
+        }
+    }
+
+    private SystemRuntime startNode(int nodeId, InetSocketAddress address, String secret, boolean tls)
+            throws IOException {
+        PeerSettings settings =
+                new PeerSettings(nodeId, "127.0.0.1:" + address.getPort(), new ClusterSecret(secret), tls);
+        SystemRuntime runtime = new SystemRuntime(settings, 2, new SystemDisk(directory), new SimpleMeterRegistry());
+        runtime.start();
+        runtime.listenForPeers(address);
+        return runtime;
+    }
+
+    private static InetSocketAddress findFreeAddress() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return (InetSocketAddress) socket.getLocalSocketAddress();
+        }
+    }
+}
