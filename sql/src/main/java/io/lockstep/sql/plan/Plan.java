@@ -1,4 +1,161 @@
 package io.lockstep.sql.plan;
 
-/** A logical relational plan. */
-public interface Plan {}
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A logical relational tree over multisets of rows. Expressions refer to the columns of a node's input by ordinal. */
+public sealed interface Plan {
+    /** Returns the types of the output columns. */
+    List<SqlType> types();
+
+    /** A leaf that reads a stored relation. Output column {@code i} is the relation's column {@code columns[i]}. */
+    sealed interface Scan extends Plan {
+        String name();
+
+        List<Integer> columns();
+    }
+
+    /** Reads a table. Stored rows may be shorter than its definition: see {@link Table#padRow}. */
+    record TableScan(Table table, List<Integer> columns) implements Scan {
+        @Override
+        public String name() {
+            return table.name();
+        }
+
+        @Override
+        public List<SqlType> types() {
+            return columns.stream()
+                    .map(column -> table.columns().get(column).type())
+                    .toList();
+        }
+    }
+
+    record ViewScan(int viewId, String name, List<Integer> columns, List<SqlType> types) implements Scan {}
+
+    /** Reads a system relation. {@code name} is qualified, such as {@code lockstep.shards}. */
+    record SystemScan(String name, List<Integer> columns, List<SqlType> types) implements Scan {}
+
+    /** Rows of expressions without input columns. A SELECT without FROM reads one row of no columns. */
+    record Values(List<List<Expression>> rows, List<SqlType> types) implements Plan {}
+
+    /**
+     * Each input row once per element of {@code array}, followed by the element and its bigint position from 1. All
+     * set-returning functions are planned this way.
+     */
+    record Unnest(Plan input, Expression array) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return concat(input.types(), List.of(array.type().elementType(), SqlType.BIGINT));
+        }
+    }
+
+    record Filter(Plan input, Expression predicate) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
+    record Project(Plan input, List<Expression> expressions) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return expressions.stream().map(Expression::type).toList();
+        }
+    }
+
+    /** A RIGHT join is planned as a LEFT join. Views contain no FULL join. */
+    enum JoinKind {
+        INNER,
+        LEFT,
+        FULL
+    }
+
+    /**
+     * Outputs the left columns, then the right columns. Two rows match if their keys are pairwise equal and not null,
+     * and {@code residual} is true.
+     *
+     * @param leftKeys expressions over the left row; equal values on both sides have equal key encodings
+     * @param rightKeys expressions over the right row alone
+     * @param residual a predicate over the output row, or TRUE
+     */
+    record Join(
+            JoinKind kind,
+            Plan left,
+            Plan right,
+            List<Expression> leftKeys,
+            List<Expression> rightKeys,
+            Expression residual)
+            implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return concat(left.types(), right.types());
+        }
+    }
+
+    /** Outputs the group keys, then the aggregates. Without keys it outputs exactly one row, even for no input. */
+    record Aggregate(Plan input, List<Expression> groupKeys, List<AggregateCall> aggregates) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return concat(
+                    Lists.transform(groupKeys, Expression::type), Lists.transform(aggregates, AggregateCall::type));
+        }
+    }
+
+    record Distinct(Plan input) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
+    record UnionAll(List<Plan> inputs) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return inputs.getFirst().types();
+        }
+    }
+
+    /** Orders the rows. Filter, Project and Limit preserve the order. In a view it occurs only below a Limit. */
+    record Sort(Plan input, List<SortKey> keys) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
+    /** {@code count} and {@code offset} are bigint expressions without columns; absent or null-valued means none. */
+    record Limit(
+            Plan input,
+            @Nullable Expression count,
+            @Nullable Expression offset) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
+    /** The supported window functions. */
+    enum RankFunction {
+        ROW_NUMBER,
+        RANK,
+        DENSE_RANK
+    }
+
+    /** Appends each row's bigint rank within its partition. Views contain none. */
+    record Window(Plan input, RankFunction function, List<Integer> partitionColumns, List<SortKey> order)
+            implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return concat(input.types(), List.of(SqlType.BIGINT));
+        }
+    }
+
+    private static List<SqlType> concat(List<SqlType> first, List<SqlType> second) {
+        return ImmutableList.<SqlType>builder().addAll(first).addAll(second).build();
+    }
+}

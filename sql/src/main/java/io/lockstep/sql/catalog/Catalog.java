@@ -1,0 +1,156 @@
+package io.lockstep.sql.catalog;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of the schema and the users. Every list is sorted by id.
+ *
+ * @param nextId the id that the next created object gets
+ * @param indexes the indexes that dataflows maintain: those of views, and those of tables that are not local
+ */
+public record Catalog(
+        long version,
+        int nextId,
+        List<Table> tables,
+        List<View> views,
+        List<Index> indexes,
+        List<Sequence> sequences,
+        List<User> users) {
+    /** PostgreSQL's first OID for user objects; clients take lower ones for built-in objects. */
+    public static final int FIRST_ID = 16384;
+
+    public static final Catalog EMPTY = new Catalog(0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** Returns the next version, or throws {@link SqlException} if {@code change} is invalid in this one. */
+    public Catalog apply(CatalogChange change) {
+        CatalogEditor editor = new CatalogEditor(this);
+        editor.apply(change);
+        Catalog result = editor.build(version + 1);
+        CatalogValidator.validate(result, this);
+        return result;
+    }
+
+    public Catalog withVersion(long newVersion) {
+        return new Catalog(newVersion, nextId, tables, views, indexes, sequences, users);
+    }
+
+    /** Returns this version with the ids from {@code nextId} to {@code nextId + count - 1} marked as used. */
+    public Catalog reserveIds(int count) {
+        return new Catalog(version, nextId + count, tables, views, indexes, sequences, users);
+    }
+
+    public @Nullable Table findTable(int id) {
+        return findById(tables, id);
+    }
+
+    public @Nullable Table findTable(String name) {
+        return findByName(tables, name);
+    }
+
+    public @Nullable View findView(int id) {
+        return findById(views, id);
+    }
+
+    public @Nullable View findView(String name) {
+        return findByName(views, name);
+    }
+
+    public @Nullable Index findIndex(int id) {
+        return findById(indexes, id);
+    }
+
+    public @Nullable Sequence findSequence(int id) {
+        return findById(sequences, id);
+    }
+
+    public @Nullable User findUser(String name) {
+        return findByName(users, name);
+    }
+
+    public Table getTable(int id) {
+        return requireFound(findTable(id), id);
+    }
+
+    public View getView(int id) {
+        return requireFound(findView(id), id);
+    }
+
+    public Sequence getSequence(int id) {
+        return requireFound(findSequence(id), id);
+    }
+
+    /** Returns the dataflow-maintained indexes of a table or view. */
+    public List<Index> getIndexes(int relationId) {
+        return indexes.stream()
+                .filter(index -> index.relationId() == relationId)
+                .toList();
+    }
+
+    public @Nullable Sequence findOwnedSequence(int tableId, int column) {
+        return sequences.stream()
+                .filter(sequence -> sequence.ownerTableId() == tableId && sequence.ownerColumn() == column)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns every index as clients see it, including each primary key under the id after its table's. */
+    public List<Index> getAllIndexes() {
+        List<Index> result = new ArrayList<>();
+        for (Table table : tables) {
+            if (table.hasPrimaryKey()) {
+                result.add(new Index(
+                        table.id() + 1, table.primaryKeyName(), table.id(), table.getPrimaryKeyOrder(), true, true));
+            }
+            result.addAll(table.localIndexes());
+        }
+        result.addAll(indexes);
+        return result;
+    }
+
+    /** Returns the tables, views, indexes and sequences, which share one namespace. */
+    public List<CatalogObject> getRelations() {
+        return ImmutableList.<CatalogObject>builder()
+                .addAll(tables)
+                .addAll(views)
+                .addAll(getAllIndexes())
+                .addAll(sequences)
+                .build();
+    }
+
+    public @Nullable CatalogObject findRelation(String name) {
+        return findByName(getRelations(), name);
+    }
+
+    public @Nullable CatalogObject findRelation(int id) {
+        return getRelations().stream()
+                .filter(relation -> relation.id() == id)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static <T extends CatalogObject> @Nullable T findById(List<T> objects, int id) {
+        int index = Collections.binarySearch(Lists.transform(objects, CatalogObject::id), id);
+        return index < 0 ? null : objects.get(index);
+    }
+
+    private static <T extends CatalogObject> @Nullable T findByName(List<T> objects, String name) {
+        return objects.stream()
+                .filter(object -> object.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    static <T> T requireFound(@Nullable T object, int id) {
+        if (object == null) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "relation with OID " + id + " does not exist");
+        }
+        return object;
+    }
+}

@@ -1,0 +1,48 @@
+package io.lockstep.sql.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change that {@link Catalog#apply} validates and applies. It may have been bound under an older version. A created
+ * object gets the id {@link Catalog#nextId()} of the catalog that the change is applied to.
+ */
+public sealed interface CatalogChange {
+    /** A foreign key with an unassigned parent id references the new table, which owns {@code sequences}. */
+    record CreateTable(Table table, List<Sequence> sequences) implements CatalogChange {}
+
+    /** Replaces a definition. Fails with 40001 unless {@code table.revision()} is still the current revision. */
+    record AlterTable(Table table, List<Sequence> newSequences) implements CatalogChange {}
+
+    /** Empties a table. {@code newStorageId} comes from {@link Catalog#reserveIds}, or is unassigned. */
+    record TruncateTable(int tableId, int newStorageId) implements CatalogChange {}
+
+    record CreateView(View view) implements CatalogChange {}
+
+    /** Replaces the definition of the view {@code view.id()}. Its existing columns must keep their names and types. */
+    record ReplaceView(View view) implements CatalogChange {}
+
+    /** Creates a dataflow-maintained index. A local index is added by {@link AlterTable}. */
+    record CreateIndex(Index index) implements CatalogChange {}
+
+    record CreateSequence(Sequence sequence) implements CatalogChange {}
+
+    /** Renames a view, a dataflow-maintained index or a sequence. */
+    record Rename(int id, String newName) implements CatalogChange {}
+
+    /** Drops a table, view, dataflow-maintained index or sequence, with the indexes and sequences that it owns. */
+    record Drop(int id) implements CatalogChange {}
+
+    record CreateUser(String name, String scramVerifier, Privilege privilege) implements CatalogChange {}
+
+    /** Changes the attributes that are not null. */
+    record AlterUser(
+            String name,
+            @Nullable String scramVerifier,
+            @Nullable Privilege privilege) implements CatalogChange {}
+
+    record DropUser(String name) implements CatalogChange {}
+
+    /** Several changes in one version. Dependencies are validated after the last. */
+    record Batch(List<CatalogChange> changes) implements CatalogChange {}
+}

@@ -1,0 +1,124 @@
+package io.lockstep.sql.catalog;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Checks the invariants of a whole catalog, so that no interleaving of concurrent DDL can break them. */
+final class CatalogValidator {
+    private final Catalog catalog;
+    private final Catalog previous;
+    private final Set<Integer> validatedViewIds = new HashSet<>();
+
+    private CatalogValidator(Catalog catalog, Catalog previous) {
+        this.catalog = catalog;
+        this.previous = previous;
+    }
+
+    /** Validates {@code catalog}; {@code previous} supplies the names of dropped objects. */
+    static void validate(Catalog catalog, Catalog previous) {
+        checkUniqueNames(catalog.getRelations(), SqlState.DUPLICATE_TABLE, "relation");
+        checkUniqueNames(catalog.users(), SqlState.DUPLICATE_OBJECT, "role");
+        if (hasAdministrator(previous) && !hasAdministrator(catalog)) {
+            throw new SqlException(SqlState.OBJECT_IN_USE, "cannot remove the last user with the admin privilege");
+        }
+        CatalogValidator validator = new CatalogValidator(catalog, previous);
+        catalog.tables().forEach(validator::checkTable);
+        catalog.views().forEach(view -> validator.checkView(view, new HashSet<>()));
+        catalog.indexes().forEach(validator::checkIndex);
+    }
+
+    private static void checkUniqueNames(List<? extends CatalogObject> objects, String sqlState, String kind) {
+        Set<String> names = new HashSet<>();
+        for (CatalogObject object : objects) {
+            if (!names.add(object.name())) {
+                throw new SqlException(sqlState, kind + " \"" + object.name() + "\" already exists");
+            }
+        }
+    }
+
+    private static boolean hasAdministrator(Catalog catalog) {
+        return catalog.users().stream().anyMatch(user -> user.privilege() == Privilege.ADMIN);
+    }
+
+    private void checkTable(Table table) {
+        for (ForeignKey key : table.foreignKeys()) {
+            checkColumnsExist(key.parentTableId(), List.of(), "constraint " + key.name() + " on table " + table.name());
+        }
+        for (TableColumn column : table.columns()) {
+            if (column.defaultValue() != null) {
+                Expressions.forEachNode(column.defaultValue(), node -> {
+                    if (node instanceof Expression.Literal(Long id, SqlType type)
+                            && type.is(TypeKind.REGCLASS)
+                            && catalog.findRelation(id.intValue()) == null) {
+                        throw createMissingRelationError(
+                                id.intValue(),
+                                "default value for column " + column.name() + " of table " + table.name());
+                    }
+                });
+            }
+        }
+    }
+
+    private void checkView(View view, Set<Integer> ancestorIds) {
+        if (validatedViewIds.contains(view.id())) {
+            return;
+        }
+        String dependent = "materialized view " + view.name();
+        if (!ancestorIds.add(view.id())) {
+            throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, dependent + " would depend on itself");
+        }
+        Plans.forEachNode(view.plan(), node -> {
+            if (node instanceof Plan.TableScan scan) {
+                checkColumnsExist(scan.table().id(), scan.columns(), dependent);
+            } else if (node instanceof Plan.ViewScan scan) {
+                View input = catalog.findView(scan.viewId());
+                if (input == null) {
+                    throw createMissingRelationError(scan.viewId(), dependent);
+                }
+                checkView(input, ancestorIds);
+            }
+        });
+        validatedViewIds.add(view.id());
+    }
+
+    private void checkIndex(Index index) {
+        if (catalog.findView(index.relationId()) == null) {
+            checkColumnsExist(index.relationId(), index.getColumns(), "index " + index.name());
+        }
+    }
+
+    private void checkColumnsExist(int tableId, List<Integer> columns, String dependent) {
+        Table table = catalog.findTable(tableId);
+        if (table == null) {
+            throw createMissingRelationError(tableId, dependent);
+        }
+        for (int ordinal : columns) {
+            TableColumn column = table.columns().get(ordinal);
+            if (column.isDropped()) {
+                throw createDependencyError("column " + column.name() + " of table " + table.name(), dependent);
+            }
+        }
+    }
+
+    private SqlException createMissingRelationError(int id, String dependent) {
+        CatalogObject dropped = Catalog.requireFound(previous.findRelation(id), id);
+        return createDependencyError(RelationKind.of(dropped) + " " + dropped.name(), dependent);
+    }
+
+    private static SqlException createDependencyError(String dropped, String dependent) {
+        return new SqlException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop " + dropped + " because other objects depend on it")
+                .withDetail(dependent + " depends on " + dropped)
+                .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
+    }
+}

@@ -1,0 +1,21 @@
+package io.lockstep.sql.catalog;
+
+import java.util.List;
+
+/**
+ * A REFERENCES constraint to the parent's primary key. A row with a null in {@code columns} is not checked.
+ *
+ * @param columns the child's column ordinals, in the order of the parent's primary key
+ */
+public record ForeignKey(String name, List<Integer> columns, int parentTableId, DeleteAction onDelete) {
+    /** What deleting a parent row does to its children. Only a local reference has an action. */
+    public enum DeleteAction {
+        NO_ACTION,
+        CASCADE
+    }
+
+    /** Returns whether a row of {@code child} always has the same shard key value as its parent row. */
+    public boolean isLocal(Table child) {
+        return child.hasPrimaryKey() && columns.getFirst() == child.getShardKeyColumn();
+    }
+}

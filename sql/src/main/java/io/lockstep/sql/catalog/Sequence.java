@@ -1,0 +1,42 @@
+package io.lockstep.sql.catalog;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.SqlType;
+import java.math.BigInteger;
+
+/**
+ * A sequence's definition. Its counter is not part of the catalog.
+ *
+ * @param ownerTableId the table whose column {@code ownerColumn} takes its default from this sequence, or 0
+ */
+public record Sequence(
+        int id,
+        String name,
+        SqlType type,
+        long start,
+        long increment,
+        long minValue,
+        long maxValue,
+        int ownerTableId,
+        int ownerColumn)
+        implements CatalogObject {
+    /** Returns the value that the sequence generates after {@code callCount} earlier values. */
+    public long getValue(long callCount) {
+        BigInteger value = BigInteger.valueOf(callCount)
+                .multiply(BigInteger.valueOf(increment))
+                .add(BigInteger.valueOf(start));
+        if (value.bitLength() >= Long.SIZE || value.longValue() < minValue || value.longValue() > maxValue) {
+            throw new SqlException(
+                    SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                    "nextval: reached %s value of sequence \"%s\" (%d)"
+                            .formatted(
+                                    increment > 0 ? "maximum" : "minimum", name, increment > 0 ? maxValue : minValue));
+        }
+        return value.longValue();
+    }
+
+    Sequence withIdentity(int newId, String newName, int newOwnerTableId) {
+        return new Sequence(newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn);
+    }
+}

@@ -1,0 +1,99 @@
+package io.lockstep.sql.catalog;
+
+import io.lockstep.sql.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A table's definition.
+ *
+ * @param storageId names the table's rows in shards and change streams; TRUNCATE replaces it
+ * @param revision counts the changes of this definition
+ * @param primaryKey column ordinals, the shard key first; empty until a key is added, and until then no row exists
+ * @param localIndexes unique indexes that contain the shard key, and other indexes that start with it
+ */
+public record Table(
+        int id,
+        int storageId,
+        int revision,
+        String name,
+        List<TableColumn> columns,
+        String primaryKeyName,
+        List<Integer> primaryKey,
+        List<CheckConstraint> checks,
+        List<ForeignKey> foreignKeys,
+        List<Index> localIndexes)
+        implements CatalogObject {
+    /** Returns a table without constraints other than its primary key. */
+    public static Table of(int id, String name, List<TableColumn> columns, List<Integer> primaryKey) {
+        return new Table(id, id, 0, name, columns, name + "_pkey", primaryKey, List.of(), List.of(), List.of());
+    }
+
+    public boolean hasPrimaryKey() {
+        return !primaryKey.isEmpty();
+    }
+
+    public int getShardKeyColumn() {
+        return primaryKey.getFirst();
+    }
+
+    /** Returns the ordinal of the column {@code columnName}, or -1. */
+    public int findColumn(String columnName) {
+        for (int i = 0; i < columns.size(); i++) {
+            if (!columns.get(i).isDropped() && columns.get(i).name().equals(columnName)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the ordinals of the columns that are not dropped. */
+    public List<Integer> getVisibleColumns() {
+        return IntStream.range(0, columns.size())
+                .filter(i -> !columns.get(i).isDropped())
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the order of the stored rows. */
+    public List<SortKey> getPrimaryKeyOrder() {
+        return primaryKey.stream().map(SortKey::ascending).toList();
+    }
+
+    /** Returns the order of a local index's entries: the shard key ascending, then the index's other keys. */
+    public List<SortKey> getStorageOrder(Index localIndex) {
+        int shardKey = getShardKeyColumn();
+        return Stream.concat(
+                        Stream.of(SortKey.ascending(shardKey)),
+                        localIndex.keys().stream().filter(key -> key.column() != shardKey))
+                .toList();
+    }
+
+    /** Returns {@code storedRow} extended by the columns that were added after it was written. */
+    public Object[] padRow(Object[] storedRow) {
+        if (storedRow.length >= columns.size()) {
+            return storedRow;
+        }
+        Object[] row = Arrays.copyOf(storedRow, columns.size());
+        for (int i = storedRow.length; i < row.length; i++) {
+            row[i] = columns.get(i).missingValue();
+        }
+        return row;
+    }
+
+    public Table withStorageId(int newStorageId) {
+        return new Table(
+                id,
+                newStorageId,
+                revision,
+                name,
+                columns,
+                primaryKeyName,
+                primaryKey,
+                checks,
+                foreignKeys,
+                localIndexes);
+    }
+}

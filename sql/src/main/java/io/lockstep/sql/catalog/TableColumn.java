@@ -1,0 +1,55 @@
+package io.lockstep.sql.catalog;
+
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table column. Its ordinal never changes: a dropped column keeps its slot, and new rows store null there.
+ *
+ * @param missingValue the value in rows that were stored before the column was added, and are therefore shorter
+ */
+public record TableColumn(
+        String name,
+        SqlType type,
+        boolean isNotNull,
+        @Nullable Expression defaultValue,
+        Identity identity,
+        @Nullable Object missingValue,
+        boolean isDropped) {
+    /** Whether and how the column takes its default from a {@link Sequence} that it owns. */
+    public enum Identity {
+        NONE,
+        SERIAL,
+        BY_DEFAULT,
+        ALWAYS
+    }
+
+    public static TableColumn of(String name, SqlType type, boolean isNotNull) {
+        return new TableColumn(name, type, isNotNull, null, Identity.NONE, null, false);
+    }
+
+    public TableColumn withName(String newName) {
+        return new TableColumn(newName, type, isNotNull, defaultValue, identity, missingValue, isDropped);
+    }
+
+    public TableColumn withType(SqlType newType) {
+        return new TableColumn(name, newType, isNotNull, defaultValue, identity, missingValue, isDropped);
+    }
+
+    public TableColumn withNotNull(boolean newIsNotNull) {
+        return new TableColumn(name, type, newIsNotNull, defaultValue, identity, missingValue, isDropped);
+    }
+
+    public TableColumn withDefault(@Nullable Expression newDefault, Identity newIdentity) {
+        return new TableColumn(name, type, isNotNull, newDefault, newIdentity, missingValue, isDropped);
+    }
+
+    public TableColumn withMissingValue(@Nullable Object newValue) {
+        return new TableColumn(name, type, isNotNull, defaultValue, identity, newValue, isDropped);
+    }
+
+    public TableColumn markDropped() {
+        return new TableColumn(name, type, false, null, Identity.NONE, null, true);
+    }
+}

@@ -1,0 +1,19 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.function.AggregateFunction;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+
+/**
+ * One aggregate. Its expressions and {@code order} refer to the input row of {@link Plan.Aggregate}.
+ *
+ * @param filter the FILTER clause, or TRUE
+ */
+public record AggregateCall(
+        AggregateFunction function,
+        List<Expression> arguments,
+        boolean isDistinct,
+        Expression filter,
+        List<SortKey> order,
+        SqlType type) {}

@@ -1,0 +1,17 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An analyzed statement. It is valid for the catalog version that it was bound under.
+ *
+ * @param tag the command tag without row counts, such as {@code INSERT} or {@code CREATE TABLE}
+ * @param columns the result columns; null if the statement returns no rows or the session decides (SHOW, FETCH, EXECUTE)
+ */
+public record BoundStatement(
+        Command command,
+        String tag,
+        List<SqlType> parameterTypes,
+        @Nullable List<ResultColumn> columns) {}

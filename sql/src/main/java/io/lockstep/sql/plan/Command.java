@@ -1,0 +1,85 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.WritePlan.Lock;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link BoundStatement} asks the gateway to do. */
+public sealed interface Command
+        permits SessionCommand,
+                Command.Query,
+                Command.Write,
+                Command.CopyFrom,
+                Command.CopyTo,
+                Command.Subscribe,
+                Command.Explain,
+                Command.DeclareCursor,
+                Command.Execute,
+                Command.Ddl,
+                Command.RefreshView,
+                Command.DefineUser,
+                Command.AlterSystem {
+    /** A SELECT with an optimized plan. With FOR UPDATE, {@code lock} must be taken before it runs. */
+    record Query(Plan plan, @Nullable Lock lock) implements Command {}
+
+    /**
+     * INSERT, UPDATE or DELETE. {@code plan} is executed once per row of {@code source}, or once if there is none. Its
+     * parameters are the statement's, then the columns of the source row, then {@code computedParameters}.
+     *
+     * @param source the rows of a multi-row INSERT, or the shard key values of an UPDATE or DELETE without a single one
+     * @param computedParameters what only the gateway can evaluate (sequences, session functions, subqueries, a random
+     *     shard key), in order, each over the parameters before it
+     */
+    record Write(WritePlan plan, @Nullable Plan source, List<Expression> computedParameters) implements Command {}
+
+    /** COPY FROM STDIN. The fields of each row, of the types of {@code columns}, are the parameters of {@code insert}. */
+    record CopyFrom(Write insert, List<ResultColumn> columns, CopyOptions options) implements Command {}
+
+    record CopyTo(Plan plan, List<ResultColumn> columns, CopyOptions options) implements Command {}
+
+    /** {@code COPY (SUBSCRIBE relation [AFTER cut]) TO STDOUT}. */
+    record Subscribe(int relationId, @Nullable Long afterCut, CopyOptions options) implements Command {}
+
+    record Explain(BoundStatement statement) implements Command {}
+
+    record DeclareCursor(String name, boolean isHoldable, BoundStatement query) implements Command {}
+
+    /** EXECUTE. The arguments are not yet coerced to the prepared statement's parameter types. */
+    record Execute(String name, List<Expression> arguments) implements Command {}
+
+    /**
+     * A schema change.
+     *
+     * @param change null if IF [NOT] EXISTS left nothing to do
+     * @param validation how to check the existing rows against new constraints, if there are any
+     */
+    record Ddl(
+            @Nullable CatalogChange change,
+            List<String> notices,
+            @Nullable Validation validation) implements Command {}
+
+    /**
+     * Checks to run before a change, and again once the shards enforce it, for the rows written in between. If the
+     * second run fails, {@code undo} must be applied.
+     */
+    record Validation(List<RowCheck> checks, CatalogChange undo) {}
+
+    /** Fails with {@code error} if {@code violations} returns a row. */
+    record RowCheck(Plan violations, SqlError error) {}
+
+    record RefreshView(int viewId) implements Command {}
+
+    /** CREATE USER if {@code isNew}, else ALTER USER or GRANT. A null attribute stays unchanged. */
+    record DefineUser(
+            String name,
+            boolean isNew,
+            @Nullable String password,
+            @Nullable Privilege privilege) implements Command {}
+
+    /** {@code ALTER SYSTEM SET name = value}: changes a cluster-wide setting. */
+    record AlterSystem(String name, String value) implements Command {}
+}

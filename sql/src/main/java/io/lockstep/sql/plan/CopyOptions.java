@@ -1,0 +1,12 @@
+package io.lockstep.sql.plan;
+
+/** The format of COPY data, with the format's defaults filled in. */
+public record CopyOptions(
+        Format format, boolean hasHeader, char delimiter, String nullString, char quote, char escape) {
+    /** The FORMAT option. */
+    public enum Format {
+        TEXT,
+        CSV,
+        BINARY
+    }
+}

@@ -1,0 +1,126 @@
+package io.lockstep.sql.plan;
+
+import com.google.common.collect.Lists;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.type.Values;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled {@link AccessPath}: computes its key ranges for one execution. Threads may share it. */
+public final class KeyRangeEvaluator {
+    private static final int MAX_RANGE_COUNT = 100_000;
+    private static final Object[] NO_ROW = {};
+
+    private final AccessPath path;
+    private final Evaluator[] prefixValues;
+    private final Evaluator[] startValues;
+    private final Evaluator[] endValues;
+
+    public KeyRangeEvaluator(AccessPath path) {
+        this.path = path;
+        prefixValues = ExpressionCompiler.compileAll(Lists.transform(path.prefix(), AccessPath.KeyValue::value));
+        startValues = ExpressionCompiler.compileAll(
+                path.start() == null ? List.of() : path.start().values());
+        endValues = ExpressionCompiler.compileAll(
+                path.end() == null ? List.of() : path.end().values());
+    }
+
+    /** Returns disjoint, non-empty ranges in the order in which to read them. A null key value selects nothing. */
+    public List<KeyRange> evaluate(EvaluationContext context) {
+        List<KeyRange> ranges = new ArrayList<>(1);
+        collectRanges(0, KeyRange.ALL.start(), null, context, ranges);
+        return path.isBackward() ? ranges.reversed() : ranges;
+    }
+
+    private void collectRanges(
+            int depth, byte[] prefix, @Nullable Object partitionKey, EvaluationContext context, List<KeyRange> ranges) {
+        if (depth == prefixValues.length) {
+            addRange(prefix, partitionKey, context, ranges);
+            return;
+        }
+        Object value = prefixValues[depth].evaluate(NO_ROW, context);
+        if (value == null) {
+            return;
+        }
+        for (Object element :
+                path.prefix().get(depth).isList() ? sortDistinct((List<?>) value, depth) : List.of(value)) {
+            collectRanges(
+                    depth + 1,
+                    appendValue(prefix, depth, element),
+                    depth == 0 ? element : partitionKey,
+                    context,
+                    ranges);
+        }
+    }
+
+    private Collection<Object> sortDistinct(List<?> values, int keyIndex) {
+        TreeSet<Object> sorted = new TreeSet<>(Values::compare);
+        values.stream().filter(Objects::nonNull).forEach(sorted::add);
+        return path.keys().get(keyIndex).descending() ? sorted.descendingSet() : sorted;
+    }
+
+    private void addRange(
+            byte[] prefix, @Nullable Object partitionKey, EvaluationContext context, List<KeyRange> ranges) {
+        byte[] start = path.start() == null
+                ? encodeOpenBound(prefix, true)
+                : encodeBound(prefix, startValues, path.start().isInclusive(), true, context);
+        byte[] end = path.end() == null
+                ? encodeOpenBound(prefix, false)
+                : encodeBound(prefix, endValues, path.end().isInclusive(), false, context);
+        if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
+            if (ranges.size() == MAX_RANGE_COUNT) {
+                throw new SqlException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "IN lists select more than " + MAX_RANGE_COUNT + " key ranges");
+            }
+            ranges.add(new KeyRange(partitionKey, start, end));
+        }
+    }
+
+    /** Encodes a side without a bound. A bound on the other side excludes the nulls of the bounded column. */
+    private byte[] encodeOpenBound(byte[] prefix, boolean isStart) {
+        int keyIndex = prefixValues.length;
+        if ((path.start() != null || path.end() != null)
+                && path.keys().get(keyIndex).nullsFirst() == isStart) {
+            byte[] nullKey = appendValue(prefix, keyIndex, null);
+            return isStart ? KeyCodec.prefixEnd(nullKey) : nullKey;
+        }
+        if (isStart) {
+            return prefix;
+        }
+        return prefix.length == 0 ? KeyRange.ALL.end() : KeyCodec.prefixEnd(prefix);
+    }
+
+    private byte @Nullable [] encodeBound(
+            byte[] prefix, Evaluator[] values, boolean isInclusive, boolean isStart, EvaluationContext context) {
+        byte[] key = prefix;
+        for (int i = 0; i < values.length; i++) {
+            Object value = values[i].evaluate(NO_ROW, context);
+            if (value == null) {
+                // Only rows that an earlier column already decides can match.
+                return i == 0 ? null : isStart ? KeyCodec.prefixEnd(key) : key;
+            }
+            key = appendValue(key, prefixValues.length + i, value);
+        }
+        return isInclusive == isStart ? key : KeyCodec.prefixEnd(key);
+    }
+
+    private byte[] appendValue(byte[] prefix, int keyIndex, @Nullable Object value) {
+        SortKey key = path.keys().get(keyIndex);
+        ByteWriter output = new ByteWriter(prefix.length + 16);
+        output.writeBytes(prefix);
+        KeyCodec.writeValue(output, value, key.descending(), key.nullsFirst());
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,173 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Builds, inspects and rewrites plan trees. */
+public final class Plans {
+    /** The input of a SELECT without FROM. */
+    public static final Plan SINGLE_ROW = new Plan.Values(List.of(List.of()), List.of());
+
+    private Plans() {}
+
+    /** Returns a scan whose output ordinals are the table's ordinals, dropped columns included. */
+    public static Plan.TableScan scanTable(Table table) {
+        return new Plan.TableScan(table, getOrdinals(table.columns().size()));
+    }
+
+    public static Plan.ViewScan scanView(View view) {
+        return new Plan.ViewScan(
+                view.id(),
+                view.name(),
+                getOrdinals(view.columns().size()),
+                view.columns().stream().map(ResultColumn::type).toList());
+    }
+
+    /** Returns the integers from 0 to {@code count - 1}. */
+    public static List<Integer> getOrdinals(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+
+    /** Returns a reference to each output column of {@code plan}. */
+    public static List<Expression> getColumnReferences(Plan plan) {
+        List<SqlType> types = plan.types();
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(i -> new Expression.Column(i, types.get(i)))
+                .toList();
+    }
+
+    /** Returns {@code input} filtered by all of {@code conjuncts}, of which there may be none. */
+    public static Plan addFilter(Plan input, List<Expression> conjuncts) {
+        return conjuncts.isEmpty() ? input : new Plan.Filter(input, Expressions.combineConjuncts(conjuncts));
+    }
+
+    /** Returns the optimized plan with views replaced by their queries, over the tables as {@code catalog} has them. */
+    public static Plan inlineViews(Plan plan, Catalog catalog) {
+        return expandScans(plan, catalog);
+    }
+
+    private static Plan expandScans(Plan plan, Catalog catalog) {
+        return switch (plan) {
+            case Plan.TableScan scan ->
+                new Plan.TableScan(catalog.getTable(scan.table().id()), scan.columns());
+            case Plan.ViewScan scan -> {
+                Plan query = expandScans(catalog.getView(scan.viewId()).plan(), catalog);
+                yield new Plan.Project(
+                        query,
+                        scan.columns().stream()
+                                .map(getColumnReferences(query)::get)
+                                .toList());
+            }
+            default -> mapInputs(plan, input -> expandScans(input, catalog));
+        };
+    }
+
+    public static List<Plan> getInputs(Plan plan) {
+        List<Plan> inputs = new ArrayList<>();
+        var _ = mapInputs(plan, input -> {
+            inputs.add(input);
+            return input;
+        });
+        return inputs;
+    }
+
+    /** Returns the expressions of the node {@code plan} itself. */
+    public static List<Expression> getExpressions(Plan plan) {
+        List<Expression> expressions = new ArrayList<>();
+        var _ = mapExpressions(plan, expression -> {
+            expressions.add(expression);
+            return expression;
+        });
+        return expressions;
+    }
+
+    /** Visits every node, parents first, including the plans of subqueries. */
+    public static void forEachNode(Plan plan, Consumer<Plan> visitor) {
+        visitor.accept(plan);
+        for (Expression expression : getExpressions(plan)) {
+            Expressions.forEachNode(expression, node -> {
+                if (node instanceof Expression.Subquery subquery) {
+                    forEachNode(subquery.plan(), visitor);
+                }
+            });
+        }
+        getInputs(plan).forEach(input -> forEachNode(input, visitor));
+    }
+
+    /** Returns every scan, including those of subqueries. */
+    public static List<Plan.Scan> getScans(Plan plan) {
+        List<Plan.Scan> scans = new ArrayList<>();
+        forEachNode(plan, node -> {
+            if (node instanceof Plan.Scan scan) {
+                scans.add(scan);
+            }
+        });
+        return scans;
+    }
+
+    public static Plan mapInputs(Plan plan, UnaryOperator<Plan> mapper) {
+        return mapNode(plan, mapper, UnaryOperator.identity());
+    }
+
+    public static Plan mapExpressions(Plan plan, UnaryOperator<Expression> mapper) {
+        return mapNode(plan, UnaryOperator.identity(), mapper);
+    }
+
+    private static Plan mapNode(Plan plan, UnaryOperator<Plan> inputs, UnaryOperator<Expression> expressions) {
+        return switch (plan) {
+            case Plan.Scan _ -> plan;
+            case Plan.Values node ->
+                new Plan.Values(mapAll(node.rows(), row -> mapAll(row, expressions)), node.types());
+            case Plan.Unnest node -> new Plan.Unnest(inputs.apply(node.input()), expressions.apply(node.array()));
+            case Plan.Filter node -> new Plan.Filter(inputs.apply(node.input()), expressions.apply(node.predicate()));
+            case Plan.Project node ->
+                new Plan.Project(inputs.apply(node.input()), mapAll(node.expressions(), expressions));
+            case Plan.Join node ->
+                new Plan.Join(
+                        node.kind(),
+                        inputs.apply(node.left()),
+                        inputs.apply(node.right()),
+                        mapAll(node.leftKeys(), expressions),
+                        mapAll(node.rightKeys(), expressions),
+                        expressions.apply(node.residual()));
+            case Plan.Aggregate node ->
+                new Plan.Aggregate(
+                        inputs.apply(node.input()),
+                        mapAll(node.groupKeys(), expressions),
+                        mapAll(node.aggregates(), call -> mapCall(call, expressions)));
+            case Plan.Distinct node -> new Plan.Distinct(inputs.apply(node.input()));
+            case Plan.UnionAll node -> new Plan.UnionAll(mapAll(node.inputs(), inputs));
+            case Plan.Sort node -> new Plan.Sort(inputs.apply(node.input()), node.keys());
+            case Plan.Limit node ->
+                new Plan.Limit(
+                        inputs.apply(node.input()),
+                        node.count() == null ? null : expressions.apply(node.count()),
+                        node.offset() == null ? null : expressions.apply(node.offset()));
+            case Plan.Window node ->
+                new Plan.Window(inputs.apply(node.input()), node.function(), node.partitionColumns(), node.order());
+        };
+    }
+
+    private static AggregateCall mapCall(AggregateCall call, UnaryOperator<Expression> mapper) {
+        return new AggregateCall(
+                call.function(),
+                mapAll(call.arguments(), mapper),
+                call.isDistinct(),
+                mapper.apply(call.filter()),
+                call.order(),
+                call.type());
+    }
+
+    static <T> List<T> mapAll(List<T> elements, UnaryOperator<T> mapper) {
+        return elements.stream().map(mapper).toList();
+    }
+}

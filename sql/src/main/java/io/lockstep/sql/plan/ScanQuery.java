@@ -1,0 +1,80 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan that reads one relation, in the normal form filter, sort, offset, limit, project. All column references are
+ * ordinals of the stored relation, not of {@code scan}'s output.
+ */
+public record ScanQuery(
+        Plan.Scan scan,
+        Expression filter,
+        List<SortKey> order,
+        @Nullable Expression limit,
+        @Nullable Expression offset,
+        List<Expression> outputs) {
+    /** Returns {@code plan} in normal form, or null if it has none. A bare scan always has one; subqueries never do. */
+    public static @Nullable ScanQuery match(Plan plan) {
+        if (plan instanceof Plan.Scan scan) {
+            List<Expression> outputs = Plans.mapAll(
+                    Plans.getColumnReferences(scan), column -> Expressions.remapColumns(column, scan.columns()::get));
+            return new ScanQuery(scan, Expressions.TRUE, List.of(), null, null, outputs);
+        }
+        List<Plan> inputs = Plans.getInputs(plan);
+        if (inputs.size() != 1 || !Plans.getExpressions(plan).stream().allMatch(ScanQuery::isPortable)) {
+            return null;
+        }
+        ScanQuery input = match(inputs.getFirst());
+        return input == null ? null : input.absorb(plan);
+    }
+
+    /** Returns whether a shard or view replica can evaluate {@code expression}. */
+    static boolean isPortable(Expression expression) {
+        return !Expressions.containsSubquery(expression) && !Expressions.usesSession(expression);
+    }
+
+    /** Returns how to read this query from rows stored in the order {@code keys}. */
+    public AccessPath getAccessPath(List<SortKey> keys) {
+        return AccessPath.analyze(keys, filter, order);
+    }
+
+    private @Nullable ScanQuery absorb(Plan parent) {
+        boolean isLimited = limit != null || offset != null;
+        // Substituting a volatile output would evaluate it more than once.
+        boolean isSubstitutable = outputs.stream().allMatch(Expressions::isDeterministic);
+        return switch (parent) {
+            case Plan.Project node
+            when isSubstitutable ->
+                new ScanQuery(scan, filter, order, limit, offset, Plans.mapAll(node.expressions(), this::substitute));
+            case Plan.Filter node
+            when isSubstitutable && !isLimited -> {
+                List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter));
+                conjuncts.add(substitute(node.predicate()));
+                yield new ScanQuery(scan, Expressions.combineConjuncts(conjuncts), order, null, null, outputs);
+            }
+            case Plan.Sort node when !isLimited -> absorbSort(node.keys());
+            case Plan.Limit node
+            when !isLimited -> new ScanQuery(scan, filter, order, node.count(), node.offset(), outputs);
+            default -> null;
+        };
+    }
+
+    private @Nullable ScanQuery absorbSort(List<SortKey> keys) {
+        List<SortKey> newOrder = new ArrayList<>();
+        for (SortKey key : keys) {
+            if (!(outputs.get(key.column()) instanceof Expression.Column column)) {
+                return null;
+            }
+            newOrder.add(key.withColumn(column.index()));
+        }
+        return new ScanQuery(scan, filter, newOrder, null, null, outputs);
+    }
+
+    private Expression substitute(Expression expression) {
+        return Expressions.substituteColumns(expression, outputs);
+    }
+}

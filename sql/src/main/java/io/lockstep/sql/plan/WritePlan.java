@@ -1,0 +1,67 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard leader executes under the lock of one shard key value. {@link Command.Write} runs it repeatedly for a
+ * statement with several rows or keys.
+ *
+ * <p>Column references are table ordinals. Values already have their column's type. Expressions need parameters, the
+ * transaction timestamp, the time zone and randomness, but never the session or a subquery.
+ */
+public sealed interface WritePlan {
+    int tableId();
+
+    /** Returns the shard key value, a deterministic expression of the parameters. */
+    Expression shardKey();
+
+    /** Returns the RETURNING list over the new row, or over the deleted row; empty if there is none. */
+    List<Expression> returning();
+
+    /** Inserts one row. {@code values} has an expression for every table ordinal, defaults included. */
+    record Insert(
+            int tableId,
+            Expression shardKey,
+            List<Expression> values,
+            @Nullable OnConflict onConflict,
+            List<Expression> returning)
+            implements WritePlan {}
+
+    /** Updates the rows that match {@code filter}, which {@code access} finds. Assignments read the old row. */
+    record Update(
+            int tableId,
+            Expression shardKey,
+            Expression filter,
+            TableAccess access,
+            List<Assignment> assignments,
+            List<Expression> returning)
+            implements WritePlan {}
+
+    /** Deletes the rows that match {@code filter}, which {@code access} finds. */
+    record Delete(int tableId, Expression shardKey, Expression filter, TableAccess access, List<Expression> returning)
+            implements WritePlan {}
+
+    /** Only takes the lock, for the SELECT FOR UPDATE that follows it. */
+    record Lock(int tableId, Expression shardKey) implements WritePlan {
+        @Override
+        public List<Expression> returning() {
+            return List.of();
+        }
+    }
+
+    record Assignment(int column, Expression value) {}
+
+    /**
+     * ON CONFLICT. Its expressions read the existing row followed by the proposed row, each of the table's full width.
+     *
+     * @param arbiterId {@link #ANY_CONSTRAINT}, {@link #PRIMARY_KEY} or the id of a unique local index
+     * @param assignments empty for DO NOTHING
+     * @param condition the WHERE clause of DO UPDATE, or TRUE
+     */
+    record OnConflict(int arbiterId, List<Assignment> assignments, Expression condition) {
+        public static final int ANY_CONSTRAINT = -1;
+        public static final int PRIMARY_KEY = 0;
+    }
+}
