@@ -46,8 +46,13 @@ public final class StreamSubscriber {
      */
     public Subscription subscribe(
             StreamId streamId, long afterCut, Supplier<List<Integer>> producerNodeIds, Listener listener) {
-        var subscription =
-                new Subscription(this, streamId, new StreamPosition(afterCut + 1, 0), producerNodeIds, listener);
+        return subscribe(streamId, new StreamPosition(afterCut + 1, 0), producerNodeIds, listener);
+    }
+
+    /** Subscribes from {@code position}, which may lie within a cut. */
+    public Subscription subscribe(
+            StreamId streamId, StreamPosition position, Supplier<List<Integer>> producerNodeIds, Listener listener) {
+        var subscription = new Subscription(this, streamId, position, producerNodeIds, listener);
         subscription.start();
         scheduleTick();
         return subscription;

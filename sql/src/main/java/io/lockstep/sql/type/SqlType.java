@@ -122,6 +122,14 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
         return is(TypeKind.DOUBLE) || is(TypeKind.REAL);
     }
 
+    /** Returns whether equal values are always identical, unlike 1.0 and 1.00, or 0.0 and -0.0. */
+    public boolean hasUniqueRepresentation() {
+        return switch (kind) {
+            case NUMERIC, REAL, DOUBLE, INTERVAL -> false;
+            default -> true;
+        };
+    }
+
     public boolean isString() {
         return category() == 'S' || is(TypeKind.CHAR);
     }

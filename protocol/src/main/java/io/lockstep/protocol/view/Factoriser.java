@@ -1,0 +1,188 @@
+package io.lockstep.protocol.view;
+
+import io.lockstep.protocol.view.Factorisation.DeferredJoin;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the joins of a plan that can be deferred to read time, so that a change of the joined row is one write. */
+final class Factoriser {
+    /** Inlining projections can grow an expression exponentially with the depth of views on views. */
+    private static final int MAX_EXPRESSION_NODES = 500;
+
+    private Factoriser() {}
+
+    /** Returns a factorisation whose spine can evaluate {@code required}, which are expressions over {@code plan}. */
+    static Factorisation factorise(Plan plan, List<Expression> required) {
+        return factoriseFor(plan, new BitSet(), required);
+    }
+
+    private static Factorisation factoriseFor(Plan plan, BitSet flatColumns, List<Expression> required) {
+        Factorisation result = factoriseNode(plan, addColumns(flatColumns, required));
+        boolean isUsable = !result.joins().isEmpty()
+                && result.columns().stream().allMatch(column -> countNodes(column) <= MAX_EXPRESSION_NODES)
+                && result.resolve(required).stream().allMatch(result::canEvaluateOnSpine);
+        return isUsable ? result : Factorisation.ofFlat(plan);
+    }
+
+    /** The output columns {@code flatColumns} of the result depend only on its spine. */
+    private static Factorisation factoriseNode(Plan plan, BitSet flatColumns) {
+        return switch (plan) {
+            case Plan.Project project -> {
+                List<Expression> flatExpressions = flatColumns.stream()
+                        .mapToObj(project.expressions()::get)
+                        .toList();
+                Factorisation input =
+                        factoriseFor(project.input(), addColumns(new BitSet(), flatExpressions), List.of());
+                yield input.withColumns(input.resolve(project.expressions()));
+            }
+            case Plan.Filter filter -> {
+                List<Expression> predicate = List.of(filter.predicate());
+                Factorisation input = factoriseFor(filter.input(), flatColumns, predicate);
+                yield new Factorisation(
+                        Plans.addFilter(input.spine(), input.resolve(predicate)), input.joins(), input.columns());
+            }
+            case Plan.Join join when shouldSwap(join) -> factoriseNode(swapInputs(join), flatColumns);
+            case Plan.Join join when join.kind() != Plan.JoinKind.FULL -> factoriseJoin(join, flatColumns);
+            default -> Factorisation.ofFlat(plan);
+        };
+    }
+
+    private static Factorisation factoriseJoin(Plan.Join join, BitSet flatColumns) {
+        int leftWidth = join.left().types().size();
+        List<Expression> outputs = replaceRightKeys(join);
+        BitSet flatInputs = addColumns(
+                new BitSet(), flatColumns.stream().mapToObj(outputs::get).toList());
+        boolean isToUniqueKey = UniqueKeys.isUnique(join.right(), join.rightKeys());
+        boolean canDefer = isToUniqueKey
+                && flatInputs.nextSetBit(leftWidth) < 0
+                && join.residual().equals(Expressions.TRUE)
+                && (join.kind() == Plan.JoinKind.LEFT || !isSelective(join.right()));
+        Factorisation result = canDefer ? deferJoin(join, flatInputs) : null;
+        if (result == null) {
+            result = joinIntoSpine(join, flatInputs);
+            if (isToUniqueKey) {
+                result = deferOtherRightColumns(result, join, addColumns(flatInputs, List.of(join.residual())));
+            }
+        }
+        return result.withColumns(result.resolve(outputs));
+    }
+
+    private static @Nullable Factorisation deferJoin(Plan.Join join, BitSet flatColumns) {
+        Factorisation left = factoriseFor(join.left(), flatColumns, List.of());
+        List<Expression> references = left.resolve(join.leftKeys());
+        if (!references.stream().allMatch(left::canEvaluateOnSpine) && !areColumnsOfOneSource(references)) {
+            return null;
+        }
+        return left.addJoin(
+                new DeferredJoin(join.right(), join.rightKeys(), references, join.kind() == Plan.JoinKind.INNER));
+    }
+
+    private static Factorisation joinIntoSpine(Plan.Join join, BitSet flatColumns) {
+        int leftWidth = join.left().types().size();
+        BitSet leftFlatColumns =
+                addColumns(flatColumns, List.of(join.residual())).get(0, leftWidth);
+        Factorisation left = factoriseFor(join.left(), leftFlatColumns, join.leftKeys());
+        List<Expression> columns = new ArrayList<>(left.columns());
+        columns.addAll(shiftColumns(
+                Plans.getColumnReferences(join.right()), left.spine().types().size()));
+        Expression residual = Expressions.substituteColumns(join.residual(), columns);
+        if (!left.canEvaluateOnSpine(residual)) {
+            return Factorisation.ofFlat(join);
+        }
+        Plan spine = new Plan.Join(
+                join.kind(), left.spine(), join.right(), left.resolve(join.leftKeys()), join.rightKeys(), residual);
+        return new Factorisation(spine, left.joins(), columns);
+    }
+
+    /** Reads the right columns that need not be flat from a lookup, so that changing them causes no fan-out. */
+    private static Factorisation deferOtherRightColumns(Factorisation joined, Plan.Join join, BitSet flatColumns) {
+        int leftWidth = join.left().types().size();
+        int width = join.types().size();
+        List<Expression> rightKeys = shiftColumns(join.rightKeys(), leftWidth);
+        if (rightKeys.isEmpty() || !rightKeys.stream().allMatch(Expression.Column.class::isInstance)) {
+            return joined;
+        }
+        BitSet spineColumns = addColumns(flatColumns, rightKeys);
+        Factorisation result =
+                joined.addJoin(new DeferredJoin(join.right(), join.rightKeys(), joined.resolve(rightKeys), false));
+        return result.withColumns(IntStream.range(0, width)
+                .mapToObj(i -> result.columns().get(i < leftWidth || spineColumns.get(i) ? i : width + i - leftWidth))
+                .toList());
+    }
+
+    /** Returns the output columns of {@code join}, with each right key replaced by an identical left key. */
+    private static List<Expression> replaceRightKeys(Plan.Join join) {
+        List<Expression> outputs = new ArrayList<>(Plans.getColumnReferences(join));
+        for (int i = 0; i < join.leftKeys().size() && join.kind() == Plan.JoinKind.INNER; i++) {
+            if (join.leftKeys().get(i) instanceof Expression.Column left
+                    && join.rightKeys().get(i) instanceof Expression.Column right
+                    && left.type().equals(right.type())
+                    && left.type().hasUniqueRepresentation()) {
+                outputs.set(join.left().types().size() + right.index(), left);
+            }
+        }
+        return outputs;
+    }
+
+    /** A filtered inner lookup would make a read skip an unbounded number of spine rows. */
+    private static boolean isSelective(Plan plan) {
+        return switch (plan) {
+            case Plan.Filter _, Plan.Limit _ -> true;
+            case Plan.Project _, Plan.Join _ -> Plans.getInputs(plan).stream().anyMatch(Factoriser::isSelective);
+            default -> false;
+        };
+    }
+
+    private static boolean shouldSwap(Plan.Join join) {
+        return join.kind() == Plan.JoinKind.INNER
+                && !UniqueKeys.isUnique(join.right(), join.rightKeys())
+                && UniqueKeys.isUnique(join.left(), join.leftKeys());
+    }
+
+    private static Plan swapInputs(Plan.Join join) {
+        int leftWidth = join.left().types().size();
+        int rightWidth = join.right().types().size();
+        List<Expression> outputs = Plans.getColumnReferences(join).stream()
+                .map(column -> Expressions.remapColumns(column, i -> i < leftWidth ? i + rightWidth : i - leftWidth))
+                .toList();
+        Expression residual = Expressions.substituteColumns(join.residual(), outputs);
+        return new Plan.Project(
+                new Plan.Join(join.kind(), join.right(), join.left(), join.rightKeys(), join.leftKeys(), residual),
+                outputs);
+    }
+
+    private static boolean areColumnsOfOneSource(List<Expression> references) {
+        return references.stream().allMatch(Expression.Column.class::isInstance)
+                && references.stream()
+                                .map(column -> Factorisation.getJoinIndex(((Expression.Column) column).index()))
+                                .distinct()
+                                .count()
+                        == 1;
+    }
+
+    private static List<Expression> shiftColumns(List<Expression> expressions, int offset) {
+        return expressions.stream()
+                .map(expression -> Expressions.remapColumns(expression, i -> i + offset))
+                .toList();
+    }
+
+    private static BitSet addColumns(BitSet columns, List<Expression> expressions) {
+        BitSet extended = (BitSet) columns.clone();
+        expressions.forEach(expression -> extended.or(Expressions.getReferencedColumns(expression)));
+        return extended;
+    }
+
+    private static int countNodes(Expression expression) {
+        return 1
+                + Expressions.getChildren(expression).stream()
+                        .mapToInt(Factoriser::countNodes)
+                        .sum();
+    }
+}

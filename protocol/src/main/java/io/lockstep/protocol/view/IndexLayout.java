@@ -1,0 +1,73 @@
+package io.lockstep.protocol.view;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.SortKey;
+import java.util.List;
+
+/**
+ * How one index of a view is stored: a sorted spine, and a lookup table for each join to a unique key. A read extends a
+ * spine row to the <em>combined row</em>: the spine columns, then the value columns of each lookup in order.
+ *
+ * @param keys the index keys as spine columns; the first one selects the view partition
+ * @param outputs the columns of the view, as expressions over the combined row
+ */
+public record IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> lookups, List<Expression> outputs) {
+    /** Which rows of a lookup each view partition holds. */
+    public enum Distribution {
+        /** All rows. */
+        REPLICATED,
+        /** The rows whose key has one of the partition's values of the partition column. */
+        CO_PARTITIONED,
+        /** The rows that the partition references. */
+        REFERENCED
+    }
+
+    /**
+     * A join that reads resolve in the view partition.
+     *
+     * @param plan outputs the unique key columns, then the value columns
+     * @param referenceColumns the columns of the combined row that must equal the key, all from the spine or all from
+     *     one earlier lookup; a null matches nothing
+     * @param isInner whether a spine row without a match is skipped; otherwise its value columns are null
+     */
+    public record Lookup(
+            Plan.Project plan, List<Integer> referenceColumns, boolean isInner, Distribution distribution) {
+        public int valueColumnCount() {
+            return plan.expressions().size() - referenceColumns.size();
+        }
+    }
+
+    /**
+     * Returns the layout of an index on the output columns {@code keys} of {@code query}. Every node derives the same
+     * layout from the same arguments, so the planner's choices are part of the stored format.
+     */
+    public static IndexLayout plan(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
+        return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount);
+    }
+
+    public int spineColumnCount() {
+        return spine.expressions().size();
+    }
+
+    /** Returns the first value column of a lookup in the combined row; for {@code lookups().size()}, the row's width. */
+    public int getLookupOffset(int lookupIndex) {
+        return spineColumnCount()
+                + lookups.stream()
+                        .limit(lookupIndex)
+                        .mapToInt(Lookup::valueColumnCount)
+                        .sum();
+    }
+
+    /** Returns the index of the lookup that holds a column of the combined row, or -1 for a spine column. */
+    public int findLookupOf(int combinedColumn) {
+        int lookupIndex = -1;
+        while (combinedColumn >= getLookupOffset(lookupIndex + 1)) {
+            lookupIndex++;
+            checkArgument(lookupIndex < lookups.size(), "combinedColumn %s is out of range", combinedColumn);
+        }
+        return lookupIndex;
+    }
+}

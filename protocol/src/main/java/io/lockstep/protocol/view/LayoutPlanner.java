@@ -1,0 +1,135 @@
+package io.lockstep.protocol.view;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.lockstep.protocol.view.Factorisation.DeferredJoin;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Turns a {@link Factorisation} into an {@link IndexLayout} that stores only the columns that reads use. */
+final class LayoutPlanner {
+    private final Factorisation factorisation;
+    private final List<Expression> spineColumns = new ArrayList<>();
+
+    /** The stored columns of each deferred join that is needed, by its index. */
+    private final TreeMap<Integer, List<Expression>> valueColumns = new TreeMap<>();
+
+    private LayoutPlanner(Factorisation factorisation) {
+        this.factorisation = factorisation;
+    }
+
+    static IndexLayout planLayout(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
+        List<Expression> keyColumns = keys.stream()
+                .map(key -> Plans.getColumnReferences(query).get(key.column()))
+                .toList();
+        Factorisation factorisation = isFlat ? Factorisation.ofFlat(query) : Factoriser.factorise(query, keyColumns);
+        return new LayoutPlanner(factorisation).buildLayout(keys, viewPartitionCount);
+    }
+
+    private IndexLayout buildLayout(List<SortKey> keys, int viewPartitionCount) {
+        List<SortKey> spineKeys = new ArrayList<>();
+        for (SortKey key : keys) {
+            spineKeys.add(key.withColumn(
+                    addIfAbsent(spineColumns, factorisation.columns().get(key.column()))));
+        }
+        factorisation.columns().forEach(this::storeInputsOf);
+        // In reverse, because a join may make an earlier one needed.
+        for (int index = factorisation.joins().size() - 1; index >= 0; index--) {
+            DeferredJoin join = factorisation.joins().get(index);
+            if (join.isInner() || valueColumns.containsKey(index)) {
+                valueColumns.putIfAbsent(index, new ArrayList<>());
+                join.references().forEach(this::storeInputsOf);
+            }
+        }
+        List<IndexLayout.Lookup> lookups = new ArrayList<>();
+        valueColumns.forEach((index, values) ->
+                lookups.add(buildLookup(factorisation.joins().get(index), values, spineKeys, viewPartitionCount)));
+        List<Expression> outputs =
+                factorisation.columns().stream().map(this::toCombinedRow).toList();
+        return new IndexLayout(
+                addProjection(factorisation.spine(), spineColumns),
+                List.copyOf(spineKeys),
+                List.copyOf(lookups),
+                outputs);
+    }
+
+    private IndexLayout.Lookup buildLookup(
+            DeferredJoin join, List<Expression> values, List<SortKey> spineKeys, int viewPartitionCount) {
+        List<Integer> references = join.references().stream()
+                .map(reference -> ((Expression.Column) toCombinedRow(reference)).index())
+                .toList();
+        IndexLayout.Distribution distribution = IndexLayout.Distribution.REFERENCED;
+        if (viewPartitionCount == 1 || references.isEmpty()) {
+            distribution = IndexLayout.Distribution.REPLICATED;
+        } else if (!spineKeys.isEmpty()
+                && references.contains(spineKeys.getFirst().column())) {
+            distribution = IndexLayout.Distribution.CO_PARTITIONED;
+        }
+        Plan.Project plan = addProjection(
+                join.plan(),
+                Stream.concat(join.keys().stream(), values.stream()).toList());
+        return new IndexLayout.Lookup(plan, references, join.isInner(), distribution);
+    }
+
+    private void storeInputsOf(Expression expression) {
+        if (factorisation.canEvaluateOnSpine(expression)) {
+            addIfAbsent(spineColumns, expression);
+        } else if (expression instanceof Expression.Column column) {
+            addIfAbsent(
+                    valueColumns.computeIfAbsent(Factorisation.getJoinIndex(column.index()), _ -> new ArrayList<>()),
+                    toSourceColumn(column));
+        } else {
+            Expressions.getChildren(expression).stream()
+                    .filter(child -> !(child instanceof Expression.Literal))
+                    .forEach(this::storeInputsOf);
+        }
+    }
+
+    private Expression toCombinedRow(Expression expression) {
+        if (spineColumns.contains(expression)) {
+            return new Expression.Column(spineColumns.indexOf(expression), expression.type());
+        }
+        if (expression instanceof Expression.Column column) {
+            int joinIndex = Factorisation.getJoinIndex(column.index());
+            int offset = spineColumns.size()
+                    + valueColumns.headMap(joinIndex).values().stream()
+                            .mapToInt(List::size)
+                            .sum();
+            return new Expression.Column(
+                    offset + requireNonNull(valueColumns.get(joinIndex)).indexOf(toSourceColumn(column)),
+                    column.type());
+        }
+        return Expressions.mapChildren(expression, this::toCombinedRow);
+    }
+
+    /** Merges a selection of columns into the projection below it, so that an error there keeps its index key. */
+    private static Plan.Project addProjection(Plan input, List<Expression> expressions) {
+        if (input instanceof Plan.Project project
+                && expressions.stream().allMatch(Expression.Column.class::isInstance)) {
+            return addProjection(
+                    project.input(),
+                    Lists.transform(
+                            expressions, column -> Expressions.substituteColumns(column, project.expressions())));
+        }
+        return new Plan.Project(input, List.copyOf(expressions));
+    }
+
+    private static Expression toSourceColumn(Expression.Column column) {
+        return Expressions.remapColumns(column, Factorisation::getSourceColumn);
+    }
+
+    private static int addIfAbsent(List<Expression> columns, Expression column) {
+        if (!columns.contains(column)) {
+            columns.add(column);
+        }
+        return columns.indexOf(column);
+    }
+}
