@@ -1,6 +1,7 @@
 package io.lockstep.replication;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of one node, which share a write-ahead log. Call it on lane 0, except where noted. */
 public interface ReplicationHost {
@@ -19,6 +20,10 @@ public interface ReplicationHost {
      * Membership#isStable stable} membership excludes this node.
      */
     void removeGroup(int groupId);
+
+    /** Returns the replica of {@code groupId}, or null if it is not added. */
+    @Nullable
+    ReplicatedGroup findGroup(int groupId);
 
     /** Returns the groups that have a log here. Add or remove each one, or its log is retained forever. */
     List<Integer> listStoredGroupIds();

@@ -1,0 +1,292 @@
+package io.lockstep.replication;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.replication.raft.Leader;
+import io.lockstep.replication.raft.RaftMessage;
+import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
+import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
+import io.lockstep.replication.raft.RaftReplica;
+import io.lockstep.replication.raft.ReplicaListener;
+import io.lockstep.replication.raft.ReplicaState;
+import io.lockstep.replication.wal.GroupLog;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Connects one {@link RaftReplica} to its state machine, its log and the node's shared outbox. */
+final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Owner {
+    private final RaftHost host;
+    private final GroupLog log;
+    private final StateMachine stateMachine;
+    private final ReplicaState state;
+    private final RaftReplica replica;
+    private final EntryApplier applier;
+    private final SnapshotSender snapshotSender;
+    private final SnapshotReceiver snapshotReceiver;
+    private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
+    private long retentionIndex = Long.MAX_VALUE;
+    private boolean leading;
+    private boolean caughtUp;
+    private boolean changed;
+    private boolean closed;
+
+    private record PendingRead(long round, long commitIndex, ReadIndexCallback callback) {}
+
+    HostedGroup(
+            RaftHost host,
+            GroupLog log,
+            List<Integer> knownVoters,
+            LogPosition appliedPosition,
+            StateMachine stateMachine) {
+        this.host = host;
+        this.log = log;
+        this.stateMachine = stateMachine;
+        this.state = new ReplicaState(
+                log.groupId(), host.nodeId(), knownVoters, host.options().lostNodeIds(), log, host.random(), this);
+        this.replica = new RaftReplica(state);
+        this.applier = new EntryApplier(log, stateMachine, appliedPosition, this::markChanged);
+        this.snapshotSender = new SnapshotSender(host, state, stateMachine, applier);
+        this.snapshotReceiver = new SnapshotReceiver(host, log, replica, stateMachine, applier);
+    }
+
+    void start() {
+        log.setOwner(this);
+        boolean logHoldsState = state.markCommitted(applier.appliedPosition());
+        if (host.options().acceptDataLoss()) {
+            log.markRepaired();
+            if (!logHoldsState) {
+                replica.onSnapshotInstalled(applier.appliedPosition(), state.latestMembership());
+            }
+        }
+        replica.start();
+        markChanged();
+    }
+
+    void close() {
+        closed = true;
+        applier.suspend();
+        snapshotSender.close();
+        snapshotReceiver.close();
+        onLeadershipEnded();
+    }
+
+    void tick() {
+        if (closed) {
+            return;
+        }
+        replica.tick();
+        snapshotSender.tick();
+        snapshotReceiver.tick();
+        if (applier.appliedPosition().index() < log.baseIndex()) {
+            List<Integer> voters = state.latestMembership().voters();
+            onSnapshotRequired(
+                    leaderId() != NO_LEADER
+                            ? leaderId()
+                            : voters.get(host.random().nextInt(voters.size())));
+        }
+        markChanged();
+    }
+
+    void onMessage(int senderId, RaftMessage message) {
+        switch (message) {
+            case SnapshotRequest request -> snapshotSender.onRequest(senderId, request);
+            case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
+            default -> replica.onMessage(senderId, message);
+        }
+        markChanged();
+    }
+
+    void processChanges() {
+        changed = false;
+        if (closed) {
+            return;
+        }
+        Leader leader = replica.leader();
+        if (leader != null) {
+            leader.advanceCommitIndex();
+        }
+        applier.applyUpTo(Math.min(state.commitIndex(), log.durableIndex()));
+        long appliedIndex = applier.appliedPosition().index();
+        caughtUp = isStateUsable() && (caughtUp || replica.isCaughtUp(appliedIndex));
+        if (!closed && leader != null) {
+            if (!leading && leader.acceptsProposals(appliedIndex)) {
+                leading = true;
+                stateMachine.onLeadershipGained(state.term());
+            }
+            leader.sendAppends();
+            confirmReads(leader);
+        }
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leading;
+    }
+
+    @Override
+    public int leaderId() {
+        return replica.leaderId();
+    }
+
+    @Override
+    public long term() {
+        return state.term();
+    }
+
+    @Override
+    public LogPosition appliedPosition() {
+        return applier.appliedPosition();
+    }
+
+    @Override
+    public LogPosition lastPosition() {
+        return log.lastPosition();
+    }
+
+    @Override
+    public LogPosition propose(byte[] payload) {
+        checkState(leading, "%s does not lead", state);
+        checkArgument(payload.length > 0, "payload is empty");
+        markChanged();
+        return requireNonNull(replica.leader()).propose(payload);
+    }
+
+    @Override
+    public void readIndex(ReadIndexCallback callback) {
+        if (leading) {
+            long round = requireNonNull(replica.leader()).requestReadRound();
+            pendingReads.add(new PendingRead(round, state.commitIndex(), callback));
+            markChanged();
+        } else {
+            callback.onNotLeader();
+        }
+    }
+
+    @Override
+    public boolean markCommitted(LogPosition position) {
+        if (position.index() > state.commitIndex()) {
+            markChanged();
+        }
+        return state.markCommitted(position);
+    }
+
+    @Override
+    public long commitIndex() {
+        return state.commitIndex();
+    }
+
+    @Override
+    public long firstRetainedIndex() {
+        return log.baseIndex() + 1;
+    }
+
+    @Override
+    public void readEntries(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        log.read(fromIndex, Math.min(toIndex, state.commitIndex()), maxBytes, callback);
+    }
+
+    @Override
+    public void setDurableAppliedIndex(long index) {
+        applier.setDurableIndex(index);
+    }
+
+    @Override
+    public void setRetentionIndex(long index) {
+        retentionIndex = index;
+    }
+
+    @Override
+    public Membership membership() {
+        return state.getMembership(state.commitIndex());
+    }
+
+    @Override
+    public void setTargetVoters(List<Integer> voters) {
+        Leader leader = replica.leader();
+        if (leader != null) {
+            leader.setTargetVoters(voters);
+        }
+    }
+
+    @Override
+    public void transferLeadership(int nodeId) {
+        Leader leader = replica.leader();
+        if (leader != null) {
+            leader.transferLeadership(nodeId);
+            markChanged();
+        }
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    @Override
+    public void send(int nodeId, RaftMessage message) {
+        if (!closed) {
+            host.send(nodeId, message);
+        }
+    }
+
+    @Override
+    public void onLeadershipEnded() {
+        if (leading) {
+            leading = false;
+            stateMachine.onLeadershipLost();
+            while (!pendingReads.isEmpty()) {
+                pendingReads.remove().callback().onNotLeader();
+            }
+        }
+    }
+
+    @Override
+    public void onSnapshotRequired(int nodeId) {
+        snapshotReceiver.startTransfer(nodeId);
+    }
+
+    @Override
+    public boolean isStateUsable() {
+        return applier.isStateUsable();
+    }
+
+    @Override
+    public void onDurable() {
+        if (!closed) {
+            replica.onDurable();
+            markChanged();
+        }
+    }
+
+    @Override
+    public long durableAppliedIndex() {
+        return Math.min(applier.durableIndex(), state.commitIndex());
+    }
+
+    @Override
+    public long computeConsumedIndex() {
+        Leader leader = replica.leader();
+        long replicatedIndex = leader != null ? leader.computeReplicatedIndex() : Long.MAX_VALUE;
+        return Math.min(retentionIndex - 1, replicatedIndex);
+    }
+
+    private void confirmReads(Leader leader) {
+        long confirmedRound = pendingReads.isEmpty() ? 0 : leader.computeConfirmedReadRound();
+        while (!pendingReads.isEmpty()
+                && pendingReads.element().round() <= confirmedRound
+                && pendingReads.element().commitIndex() <= appliedPosition().index()) {
+            pendingReads.remove().callback().onConfirmed(appliedPosition());
+        }
+    }
+
+    private void markChanged() {
+        if (!changed) {
+            changed = true;
+            host.enqueueChangedGroup(this);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.lockstep.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.replication.raft.RaftMessage;
+import io.lockstep.replication.raft.RaftTiming;
+import io.lockstep.replication.wal.WriteAheadLog;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs all Raft groups of a node on lane 0. Events only mark a group as changed; one pass at the end of the loop
+ * iteration then applies entries, sends one message to each peer and starts one fsync.
+ */
+public final class RaftHost implements ReplicationHost {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
+    private static final int LANE = 0;
+    private static final int MAX_CONCURRENT_SNAPSHOT_INSTALLS = 4;
+
+    private final int nodeId;
+    private final EventLoop loop;
+    private final ReplicationOptions options;
+    private final WriteAheadLog wal;
+    private final Outbox outbox;
+    private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
+    private final Queue<HostedGroup> changedGroups = new ArrayDeque<>();
+    private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
+    private boolean passScheduled;
+    private volatile boolean caughtUp = true;
+
+    private RaftHost(NodeRuntime runtime, long endpointId, ReplicationOptions options, WriteAheadLog wal) {
+        this.nodeId = runtime.nodeId();
+        this.loop = runtime.loop(LANE);
+        this.options = options;
+        this.wal = wal;
+        this.outbox = new Outbox(runtime.network().bind(new Address(nodeId, LANE, endpointId), this::onMessage));
+    }
+
+    /**
+     * Replays the write-ahead log, which blocks, and binds {@code endpointId} on lane 0.
+     *
+     * @throws UncheckedIOException if the log cannot be read
+     */
+    public static RaftHost open(NodeRuntime runtime, long endpointId, ReplicationOptions options) {
+        if (options.acceptDataLoss()) {
+            LOG.error(
+                    "UNSAFE: accepting the loss of acknowledged writes, and removing nodes {} from every group",
+                    options.lostNodeIds());
+        }
+        RaftHost host = new RaftHost(runtime, endpointId, options, WriteAheadLog.open(runtime, options));
+        host.loop.execute(host::tick);
+        return host;
+    }
+
+    @Override
+    public ReplicatedGroup addGroup(
+            int groupId, List<Integer> knownVoters, LogPosition appliedPosition, StateMachine stateMachine) {
+        checkState(!groups.containsKey(groupId), "group %s is already added", groupId);
+        HostedGroup group = new HostedGroup(this, wal.openGroup(groupId), knownVoters, appliedPosition, stateMachine);
+        groups.put(groupId, group);
+        caughtUp = false;
+        group.start();
+        return group;
+    }
+
+    @Override
+    public void removeGroup(int groupId) {
+        HostedGroup group = groups.remove(groupId);
+        if (group != null) {
+            group.close();
+        }
+        wal.removeGroup(groupId);
+        schedulePass();
+    }
+
+    @Override
+    public @Nullable ReplicatedGroup findGroup(int groupId) {
+        return groups.get(groupId);
+    }
+
+    @Override
+    public List<Integer> listStoredGroupIds() {
+        return wal.listGroupIds();
+    }
+
+    @Override
+    public boolean hasWriteCapacity() {
+        return wal.hasWriteCapacity();
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    int nodeId() {
+        return nodeId;
+    }
+
+    RandomGenerator random() {
+        return loop.random();
+    }
+
+    ReplicationOptions options() {
+        return options;
+    }
+
+    Semaphore snapshotPermits() {
+        return snapshotPermits;
+    }
+
+    void send(int destinationId, RaftMessage message) {
+        outbox.add(destinationId, message);
+        schedulePass();
+    }
+
+    void enqueueChangedGroup(HostedGroup group) {
+        changedGroups.add(group);
+        schedulePass();
+    }
+
+    private void onMessage(Address sender, Message message) {
+        if (message instanceof RaftBatch batch && !options.lostNodeIds().contains(sender.nodeId())) {
+            for (RaftMessage raftMessage : batch.messages()) {
+                HostedGroup group = groups.get(raftMessage.groupId());
+                if (group != null) {
+                    group.onMessage(sender.nodeId(), raftMessage);
+                }
+            }
+        }
+    }
+
+    /** All groups tick together, so their heartbeats share one message per peer. */
+    private void tick() {
+        List.copyOf(groups.values()).forEach(HostedGroup::tick);
+        caughtUp = groups.values().stream().allMatch(HostedGroup::isCaughtUp);
+        wal.tick();
+        schedulePass();
+        loop.schedule(RaftTiming.TICK_NANOS, this::tick);
+    }
+
+    private void schedulePass() {
+        if (!passScheduled) {
+            passScheduled = true;
+            loop.executeAfterEvents(this::runPass);
+        }
+    }
+
+    private void runPass() {
+        for (int remaining = changedGroups.size(); remaining > 0; remaining--) {
+            changedGroups.remove().processChanges();
+        }
+        outbox.flush();
+        wal.flush();
+        if (changedGroups.isEmpty()) {
+            passScheduled = false;
+        } else {
+            loop.execute(this::runPass);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.lockstep.replication;
+
+import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
+import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
+import io.lockstep.replication.raft.ReplicaState;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Serves snapshots of one group, one chunk per request. They hold only committed state, so any replica may. */
+final class SnapshotSender {
+    private static final int IDLE_TIMEOUT_TICKS = 100;
+
+    private final RaftHost host;
+    private final ReplicaState state;
+    private final StateMachine stateMachine;
+    private final EntryApplier applier;
+    private final Map<Integer, Transfer> transfers = new TreeMap<>();
+
+    SnapshotSender(RaftHost host, ReplicaState state, StateMachine stateMachine, EntryApplier applier) {
+        this.host = host;
+        this.state = state;
+        this.stateMachine = stateMachine;
+        this.applier = applier;
+    }
+
+    void onRequest(int receiverId, SnapshotRequest request) {
+        Transfer transfer = transfers.get(receiverId);
+        if (transfer == null || transfer.transferId != request.transferId()) {
+            state.markCommitted(request.minimumPosition());
+            if (request.chunkIndex() > 0
+                    || !applier.isStateUsable()
+                    || applier.appliedPosition().index()
+                            < request.minimumPosition().index()) {
+                return;
+            }
+            if (transfer != null) {
+                transfer.close();
+            }
+            transfer = new Transfer(receiverId, request.transferId(), stateMachine.openSnapshot());
+            transfers.put(receiverId, transfer);
+        }
+        transfer.sendChunk(request);
+    }
+
+    void tick() {
+        for (Transfer transfer : List.copyOf(transfers.values())) {
+            if (++transfer.idleTicks > IDLE_TIMEOUT_TICKS) {
+                transfer.close();
+            }
+        }
+    }
+
+    void close() {
+        List.copyOf(transfers.values()).forEach(Transfer::close);
+    }
+
+    private final class Transfer {
+        private final int receiverId;
+        private final long transferId;
+        private final SnapshotReader reader;
+        private final Membership membership;
+        private @Nullable SnapshotChunk sentChunk;
+        private int idleTicks;
+        private boolean reading;
+        private boolean closed;
+
+        Transfer(int receiverId, long transferId, SnapshotReader reader) {
+            this.receiverId = receiverId;
+            this.transferId = transferId;
+            this.reader = reader;
+            this.membership = state.getMembership(reader.position().index());
+        }
+
+        void sendChunk(SnapshotRequest request) {
+            idleTicks = 0;
+            long nextChunkIndex = sentChunk == null ? 0 : sentChunk.chunkIndex() + 1;
+            if (sentChunk != null && request.chunkIndex() == sentChunk.chunkIndex()) {
+                host.send(receiverId, sentChunk);
+            } else if (!reading && request.chunkIndex() == nextChunkIndex) {
+                reading = true;
+                reader.readChunk((bytes, last) -> onChunkRead(new SnapshotChunk(
+                        request.groupId(), transferId, nextChunkIndex, reader.position(), membership, bytes, last)));
+            }
+        }
+
+        void close() {
+            transfers.remove(receiverId);
+            closed = true;
+            if (!reading) {
+                reader.close();
+            }
+        }
+
+        private void onChunkRead(SnapshotChunk chunk) {
+            reading = false;
+            if (closed) {
+                reader.close();
+            } else {
+                sentChunk = chunk;
+                host.send(receiverId, chunk);
+            }
+        }
+    }
+}

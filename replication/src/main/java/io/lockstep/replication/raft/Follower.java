@@ -1,0 +1,113 @@
+package io.lockstep.replication.raft;
+
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.raft.RaftMessage.Append;
+import io.lockstep.replication.raft.RaftMessage.AppendAccepted;
+import io.lockstep.replication.raft.RaftMessage.AppendRejected;
+import java.util.List;
+
+/** Accepts and acknowledges the appends of the current term's leader. */
+final class Follower {
+    private final ReplicaState state;
+    private final RaftLog log;
+    private int leaderId = ReplicatedGroup.NO_LEADER;
+    private int silentTicks;
+    private long verifiedIndex;
+    private long acknowledgedIndex;
+    private long readRound;
+    private long firstReportedCommitIndex = Long.MAX_VALUE;
+    private boolean electable;
+
+    Follower(ReplicaState state) {
+        this.state = state;
+        this.log = state.log;
+    }
+
+    int leaderId() {
+        return leaderId;
+    }
+
+    boolean hasResponsiveLeader() {
+        return leaderId != ReplicatedGroup.NO_LEADER && silentTicks < RaftTiming.RESPONSIVE_TICKS;
+    }
+
+    boolean isCaughtUp(long appliedIndex) {
+        return appliedIndex >= firstReportedCommitIndex;
+    }
+
+    void tick() {
+        if (leaderId != ReplicatedGroup.NO_LEADER && ++silentTicks > RaftTiming.MAX_ELECTION_TICKS) {
+            forgetLeader();
+        }
+    }
+
+    void enterTerm(long term) {
+        log.saveHardState(new HardState(term, HardState.NO_VOTE));
+        forgetLeader();
+    }
+
+    void forgetLeader() {
+        leaderId = ReplicatedGroup.NO_LEADER;
+        readRound = 0;
+        forgetVerifiedPrefix();
+    }
+
+    /** Must be called when anything but the leader's appends changes the log. */
+    void forgetVerifiedPrefix() {
+        verifiedIndex = 0;
+        acknowledgedIndex = 0;
+    }
+
+    void onAppend(int senderId, Append append, boolean isElectable) {
+        leaderId = senderId;
+        silentTicks = 0;
+        electable = isElectable;
+        if (firstReportedCommitIndex == Long.MAX_VALUE) {
+            firstReportedCommitIndex = append.commitIndex();
+        }
+        LogPosition previous = append.previous();
+        // Everything below the base is committed, so it matches any current leader.
+        if (previous.index() >= log.baseIndex() && !log.contains(previous)) {
+            rejectAppend(append);
+            return;
+        }
+        List<LogEntry> entries = log.acceptsEntries() ? append.entries() : List.of();
+        state.mergeEntries(entries);
+        verifiedIndex = Math.max(verifiedIndex, previous.index() + entries.size());
+        state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
+
+        // Heartbeats are answered without waiting for the disk, so a slow fsync causes no election.
+        boolean respondNow = entries.isEmpty() || append.readRound() > readRound || verifiedIndex <= log.durableIndex();
+        readRound = Math.max(readRound, append.readRound());
+        if (respondNow) {
+            sendAcknowledgement();
+        }
+    }
+
+    void acknowledgeDurableEntries() {
+        if (Math.min(verifiedIndex, log.durableIndex()) > acknowledgedIndex) {
+            sendAcknowledgement();
+        }
+    }
+
+    private void sendAcknowledgement() {
+        acknowledgedIndex = Math.min(verifiedIndex, log.durableIndex());
+        state.send(
+                leaderId,
+                new AppendAccepted(
+                        state.groupId, state.term(), verifiedIndex, acknowledgedIndex, readRound, electable));
+    }
+
+    private void rejectAppend(Append append) {
+        long rejectedIndex = append.previous().index();
+        long hintIndex = rejectedIndex > log.lastIndex()
+                ? log.lastIndex()
+                : Math.max(state.commitIndex(), log.findTermStart(rejectedIndex) - 1);
+        state.send(leaderId, new AppendRejected(state.groupId, state.term(), rejectedIndex, hintIndex));
+        if (append.atLogStart()) {
+            state.listener.onSnapshotRequired(leaderId);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.lockstep.replication.raft;
+
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.raft.RaftMessage.Append;
+import io.lockstep.replication.raft.RaftMessage.AppendAccepted;
+import io.lockstep.replication.raft.RaftMessage.AppendRejected;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The leader's replication stream to one follower. It pipelines entries within a byte window. After a rejection it
+ * probes with empty appends until it has found the end of the matching prefix.
+ */
+final class FollowerProgress {
+    static final int MAX_APPEND_BYTES = 128 << 10;
+
+    /** Small, because all groups of a node share one connection to the follower. */
+    private static final int MAX_IN_FLIGHT_BYTES = 512 << 10;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 16;
+
+    private final ReplicaState state;
+    private final RaftLog log;
+    private final int nodeId;
+    private final Queue<InFlightAppend> inFlightAppends = new ArrayDeque<>();
+    private long inFlightBytes;
+    private long nextIndex;
+    private long matchIndex;
+    private long readRound;
+    private long acknowledgedReadRound;
+    private long silentTicks;
+    private long commitIndexAtLastTick;
+    private long caughtUpIndex;
+    private boolean heartbeatDue = true;
+    private boolean probing;
+    private boolean reading;
+    private boolean electable;
+    private boolean closed;
+
+    private record InFlightAppend(long lastIndex, long byteCount) {}
+
+    FollowerProgress(ReplicaState state, int nodeId) {
+        this.state = state;
+        this.log = state.log;
+        this.nodeId = nodeId;
+        this.nextIndex = log.lastIndex() + 1;
+        this.commitIndexAtLastTick = state.commitIndex();
+        this.caughtUpIndex = state.commitIndex();
+    }
+
+    int nodeId() {
+        return nodeId;
+    }
+
+    long matchIndex() {
+        return matchIndex;
+    }
+
+    long acknowledgedReadRound() {
+        return acknowledgedReadRound;
+    }
+
+    long silentTicks() {
+        return silentTicks;
+    }
+
+    boolean isResponsive() {
+        return silentTicks < RaftTiming.RESPONSIVE_TICKS;
+    }
+
+    /** Returns whether the follower could lead, and lags the commit index by at most two ticks. */
+    boolean isCaughtUp() {
+        return isResponsive() && electable && !probing && matchIndex >= caughtUpIndex;
+    }
+
+    void tick() {
+        silentTicks++;
+        heartbeatDue = true;
+        caughtUpIndex = commitIndexAtLastTick;
+        commitIndexAtLastTick = state.commitIndex();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    void sendAppends(long currentReadRound) {
+        heartbeatDue |= currentReadRound > readRound;
+        readRound = currentReadRound;
+        if (nextIndex <= log.baseIndex()) {
+            startProbing(log.baseIndex());
+        }
+        while (!probing && !reading && nextIndex <= log.lastIndex() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+            reading = true;
+            log.read(nextIndex, log.lastIndex(), MAX_APPEND_BYTES, this::onEntriesRead);
+        }
+        if (heartbeatDue) {
+            // It names the last entry sent, so the follower rejects it if an append was lost.
+            sendAppend(List.of());
+        }
+    }
+
+    void onAccepted(AppendAccepted accepted) {
+        silentTicks = 0;
+        electable = accepted.electable();
+        acknowledgedReadRound = Math.max(acknowledgedReadRound, accepted.readRound());
+        matchIndex = Math.max(matchIndex, accepted.durableIndex());
+        if (accepted.verifiedIndex() >= nextIndex - 1) {
+            probing = false;
+            nextIndex = accepted.verifiedIndex() + 1;
+        }
+        while (!inFlightAppends.isEmpty() && inFlightAppends.element().lastIndex() <= accepted.durableIndex()) {
+            inFlightBytes -= inFlightAppends.remove().byteCount();
+        }
+    }
+
+    void onRejected(AppendRejected rejected) {
+        silentTicks = 0;
+        long rejectedIndex = rejected.rejectedIndex();
+        boolean stale = rejectedIndex == 0 || (probing ? rejectedIndex != nextIndex - 1 : rejectedIndex >= nextIndex);
+        if (stale) {
+            return;
+        }
+        // A follower that restarted with an old disk no longer holds what it acknowledged.
+        matchIndex = Math.min(matchIndex, rejected.hintIndex());
+        startProbing(Math.min(rejected.hintIndex(), rejectedIndex - 1));
+        // After a mismatch at the base, the follower fetches a snapshot, and regular heartbeats poll for its end.
+        heartbeatDue |= rejectedIndex > log.baseIndex();
+    }
+
+    private void startProbing(long previousIndex) {
+        probing = true;
+        nextIndex = previousIndex + 1;
+        inFlightAppends.clear();
+        inFlightBytes = 0;
+    }
+
+    private void onEntriesRead(List<LogEntry> entries) {
+        reading = false;
+        if (closed || probing || entries.isEmpty() || entries.getFirst().index() != nextIndex) {
+            return;
+        }
+        sendAppend(entries);
+        long byteCount = 0;
+        for (LogEntry entry : entries) {
+            byteCount += entry.payload().length + ENTRY_OVERHEAD_BYTES;
+        }
+        nextIndex += entries.size();
+        inFlightAppends.add(new InFlightAppend(nextIndex - 1, byteCount));
+        inFlightBytes += byteCount;
+    }
+
+    private void sendAppend(List<LogEntry> entries) {
+        heartbeatDue = false;
+        LogPosition previous = log.getPosition(nextIndex - 1);
+        boolean atLogStart = previous.index() == log.baseIndex();
+        state.send(
+                nodeId,
+                new Append(state.groupId, state.term(), previous, atLogStart, entries, state.commitIndex(), readRound));
+    }
+}

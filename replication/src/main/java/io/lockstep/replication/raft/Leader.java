@@ -1,0 +1,210 @@
+package io.lockstep.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.Membership;
+import io.lockstep.replication.raft.RaftMessage.AppendAccepted;
+import io.lockstep.replication.raft.RaftMessage.AppendRejected;
+import io.lockstep.replication.raft.RaftMessage.TimeoutNow;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The leader of one term: replication, commitment, ReadIndex rounds, membership changes and leadership transfer. */
+public final class Leader {
+    private static final byte[] NO_COMMAND = {};
+
+    private final ReplicaState state;
+    private final RaftLog log;
+    private final Map<Integer, FollowerProgress> followers = new TreeMap<>();
+    private final Map<Integer, Barrier> barriers = new HashMap<>();
+    private final MembershipPlanner membershipPlanner;
+    private @Nullable FollowerProgress transferTarget;
+    private int transferTicks;
+    private long noOpIndex;
+    private long readRound;
+    private boolean readRoundRequested;
+    private long durableIndexAtLastTick;
+    private int diskStallTicks;
+
+    private record Barrier(long incarnation, LogPosition position) {}
+
+    Leader(ReplicaState state) {
+        this.state = state;
+        this.log = state.log;
+        this.membershipPlanner = new MembershipPlanner(state, followers);
+        updateFollowers();
+        // The first entry of a group records its voters, so every non-empty log has a membership.
+        noOpIndex = appendEntry(NO_COMMAND, log.lastIndex() == 0 ? state.latestMembership() : null)
+                .index();
+    }
+
+    /** Returns whether a state machine at {@code appliedIndex} has seen every command in the log and may propose. */
+    public boolean acceptsProposals(long appliedIndex) {
+        return transferTarget == null && appliedIndex >= noOpIndex;
+    }
+
+    public LogPosition propose(byte[] payload) {
+        return appendEntry(payload, null);
+    }
+
+    /** Returns a ReadIndex round that has not been sent yet; the next {@link #sendAppends} sends it. */
+    public long requestReadRound() {
+        readRoundRequested = true;
+        return readRound + 1;
+    }
+
+    public long computeConfirmedReadRound() {
+        return computeQuorumValue(readRound, FollowerProgress::acknowledgedReadRound);
+    }
+
+    public void setTargetVoters(List<Integer> voters) {
+        membershipPlanner.setTargetVoters(voters);
+    }
+
+    public void transferLeadership(int nodeId) {
+        FollowerProgress target = followers.get(nodeId);
+        if (transferTarget == null
+                && target != null
+                && target.isCaughtUp()
+                && state.voters().contains(nodeId)) {
+            transferTarget = target;
+            transferTicks = 0;
+            state.listener.onLeadershipEnded();
+        }
+    }
+
+    /** Returns the highest index that no responsive follower still needs. */
+    public long computeReplicatedIndex() {
+        return followers.values().stream()
+                .filter(FollowerProgress::isResponsive)
+                .mapToLong(FollowerProgress::matchIndex)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Commits what a majority has fsynced. The restart rule requires the leader to be part of that majority. */
+    public void advanceCommitIndex() {
+        long durableIndex = log.durableIndex();
+        if (durableIndex > state.commitIndex()) {
+            long index = Math.min(durableIndex, computeQuorumValue(durableIndex, FollowerProgress::matchIndex));
+            if (index > state.commitIndex() && log.getTerm(index) == state.term()) {
+                state.advanceCommitIndex(index);
+            }
+        }
+    }
+
+    /** Sends the entries and the ReadIndex round that have accumulated since the last call. */
+    public void sendAppends() {
+        if (readRoundRequested) {
+            readRoundRequested = false;
+            readRound++;
+        }
+        for (FollowerProgress follower : followers.values()) {
+            follower.sendAppends(readRound);
+        }
+        if (transferTarget != null && transferTarget.matchIndex() == log.lastIndex()) {
+            state.send(transferTarget.nodeId(), new TimeoutNow(state.groupId, state.term()));
+        }
+    }
+
+    void tick() {
+        boolean stalled = log.durableIndex() == durableIndexAtLastTick && log.durableIndex() < log.lastIndex();
+        diskStallTicks = stalled ? diskStallTicks + 1 : 0;
+        durableIndexAtLastTick = log.durableIndex();
+        if (transferTarget == null) {
+            changeMembership();
+        } else if (++transferTicks > RaftTiming.TRANSFER_TICKS) {
+            transferTarget = null;
+            noOpIndex = appendEntry(NO_COMMAND, null).index();
+        }
+        followers.values().forEach(FollowerProgress::tick);
+    }
+
+    boolean canMakeProgress() {
+        long quorumSilentTicks = -computeQuorumValue(0, follower -> -follower.silentTicks());
+        return quorumSilentTicks <= RaftTiming.CHECK_QUORUM_TICKS && diskStallTicks <= RaftTiming.DISK_STALL_TICKS;
+    }
+
+    void onAccepted(int senderId, AppendAccepted accepted) {
+        FollowerProgress follower = followers.get(senderId);
+        if (follower != null) {
+            follower.onAccepted(accepted);
+        }
+    }
+
+    void onRejected(int senderId, AppendRejected rejected) {
+        FollowerProgress follower = followers.get(senderId);
+        if (follower != null) {
+            follower.onRejected(rejected);
+        }
+    }
+
+    /** Appends one no-op per querying incarnation, and returns its position once it is committed. */
+    @Nullable
+    LogPosition requestBarrier(int nodeId, long incarnation) {
+        Barrier barrier = barriers.get(nodeId);
+        if (barrier == null || barrier.incarnation() != incarnation) {
+            barrier = new Barrier(incarnation, appendEntry(NO_COMMAND, null));
+            barriers.put(nodeId, barrier);
+        }
+        return barrier.position().index() <= state.commitIndex() ? barrier.position() : null;
+    }
+
+    void close() {
+        followers.values().forEach(FollowerProgress::close);
+    }
+
+    /** A change starts only after the previous one and an entry of this term have committed. */
+    private void changeMembership() {
+        if (state.commitIndex() < Math.max(noOpIndex, log.lastMembershipIndex())) {
+            return;
+        }
+        Membership next = membershipPlanner.planNextMembership();
+        if (next.equals(state.latestMembership())) {
+            membershipPlanner.chooseSuccessor().ifPresent(this::transferLeadership);
+        } else {
+            appendEntry(NO_COMMAND, next);
+            updateFollowers();
+        }
+    }
+
+    private LogPosition appendEntry(byte[] payload, @Nullable Membership membership) {
+        LogEntry entry = new LogEntry(state.term(), log.lastIndex() + 1, payload, membership);
+        log.append(entry);
+        return entry.position();
+    }
+
+    private void updateFollowers() {
+        List<Integer> nodeIds = state.excludeLostNodes(state.latestMembership().listNodeIds());
+        for (FollowerProgress follower : List.copyOf(followers.values())) {
+            if (!nodeIds.contains(follower.nodeId())) {
+                followers.remove(follower.nodeId());
+                follower.close();
+            }
+        }
+        for (int nodeId : nodeIds) {
+            if (nodeId != state.nodeId) {
+                followers.computeIfAbsent(nodeId, _ -> new FollowerProgress(state, nodeId));
+            }
+        }
+    }
+
+    /** Returns the highest value that a majority of the voters has reached. */
+    private long computeQuorumValue(long ownValue, ToLongFunction<FollowerProgress> getValue) {
+        List<Integer> voters = state.voters();
+        long[] values = new long[voters.size()];
+        for (int i = 0; i < values.length; i++) {
+            Integer voter = voters.get(i);
+            values[i] = voter == state.nodeId ? ownValue : getValue.applyAsLong(requireNonNull(followers.get(voter)));
+        }
+        Arrays.sort(values);
+        return values[(values.length - 1) / 2];
+    }
+}

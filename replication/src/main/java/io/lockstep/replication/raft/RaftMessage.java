@@ -1,0 +1,105 @@
+package io.lockstep.replication.raft;
+
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.Membership;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message between two replicas of one group. */
+public sealed interface RaftMessage {
+    int groupId();
+
+    /** A message of standard Raft, whose term the receiver compares with its own. */
+    sealed interface TermMessage extends RaftMessage {
+        long term();
+    }
+
+    /**
+     * Replicates entries; without entries it is a heartbeat.
+     *
+     * @param atLogStart whether the sender retains nothing before {@code previous}, so a mismatch needs a snapshot
+     * @param readRound the latest ReadIndex round, which the response echoes
+     */
+    record Append(
+            int groupId,
+            long term,
+            LogPosition previous,
+            boolean atLogStart,
+            List<LogEntry> entries,
+            long commitIndex,
+            long readRound)
+            implements TermMessage {}
+
+    /**
+     * Acknowledges appends.
+     *
+     * @param verifiedIndex the end of the prefix that is known to match the leader's log
+     * @param durableIndex how much of that prefix is fsynced
+     * @param electable whether the follower has recovered and has a usable state machine
+     */
+    record AppendAccepted(
+            int groupId, long term, long verifiedIndex, long durableIndex, long readRound, boolean electable)
+            implements TermMessage {}
+
+    /** Reports a mismatch at {@code rejectedIndex}; the logs may match at {@code hintIndex}. */
+    record AppendRejected(int groupId, long term, long rejectedIndex, long hintIndex) implements TermMessage {}
+
+    /** Why a replica requests votes. A pre-vote names the term that the candidate would enter. */
+    enum ElectionKind {
+        PRE_VOTE,
+        TIMEOUT,
+        TRANSFER
+    }
+
+    record VoteRequest(int groupId, long term, ElectionKind kind, long incarnation, LogPosition lastPosition)
+            implements TermMessage {}
+
+    record VoteResponse(int groupId, long term, ElectionKind kind, long candidateIncarnation, boolean granted)
+            implements TermMessage {}
+
+    /** Tells the target of a leadership transfer to campaign at once. */
+    record TimeoutNow(int groupId, long term) implements TermMessage {}
+
+    /** The query of the restart rule. The incarnation and the pass together are its nonce. */
+    record RecoveryQuery(int groupId, long incarnation, long pass, boolean barrierRequested) implements RaftMessage {}
+
+    /**
+     * Answers {@code query}.
+     *
+     * @param lastPosition includes entries that are not fsynced yet
+     * @param membership the last one in the sender's log, or null if that is empty
+     * @param barrier a no-op that the sender, as leader, appended after this incarnation's query and has committed
+     */
+    record RecoveryReply(
+            int groupId,
+            RecoveryQuery query,
+            long incarnation,
+            long term,
+            LogPosition lastPosition,
+            @Nullable Membership membership,
+            boolean logDamaged,
+            @Nullable LogPosition barrier)
+            implements RaftMessage {}
+
+    /** Asks any replica for its entries after {@code previousIndex}, to reach the floor while no leader exists. */
+    record CopyRequest(int groupId, long previousIndex) implements RaftMessage {}
+
+    record CopyResponse(
+            int groupId, LogPosition previous, boolean atLogStart, List<LogEntry> entries, LogPosition lastPosition)
+            implements RaftMessage {}
+
+    /** Asks for one chunk of a snapshot that includes {@code minimumPosition}, which is committed. */
+    record SnapshotRequest(int groupId, long transferId, long chunkIndex, LogPosition minimumPosition)
+            implements RaftMessage {}
+
+    record SnapshotChunk(
+            int groupId,
+            long transferId,
+            long chunkIndex,
+            LogPosition position,
+            Membership membership,
+            byte[] bytes,
+            boolean last)
+            implements RaftMessage {}
+}

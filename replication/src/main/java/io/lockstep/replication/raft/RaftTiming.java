@@ -1,0 +1,28 @@
+package io.lockstep.replication.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Timeouts in ticks. A stalled event loop produces no ticks, so it does not blame its peers for the stall. */
+public final class RaftTiming {
+    /** Also the heartbeat interval. */
+    public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A peer that has been silent for less than this counts as responsive. */
+    static final int RESPONSIVE_TICKS = 7;
+
+    static final int MIN_ELECTION_TICKS = 9;
+    static final int MAX_ELECTION_TICKS = 13;
+
+    /** A leader steps down after this long without a response from a quorum. */
+    static final int CHECK_QUORUM_TICKS = 12;
+
+    /** A leader steps down after this long without progress of its own fsync. */
+    static final int DISK_STALL_TICKS = 50;
+
+    static final int TRANSFER_TICKS = 5;
+
+    /** How long a restarted replica waits for its peers or for a leader before it takes the next step. */
+    static final int RECOVERY_RETRY_TICKS = 3;
+
+    private RaftTiming() {}
+}

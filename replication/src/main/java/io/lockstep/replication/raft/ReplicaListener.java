@@ -1,0 +1,15 @@
+package io.lockstep.replication.raft;
+
+/** What a {@link RaftReplica} needs from the node that hosts it. */
+public interface ReplicaListener {
+    void send(int nodeId, RaftMessage message);
+
+    /** Signals that this replica may no longer accept proposals. */
+    void onLeadershipEnded();
+
+    /** Signals that {@code nodeId} has discarded entries that this replica lacks. */
+    void onSnapshotRequired(int nodeId);
+
+    /** Returns whether the state machine is at a position in the log, so that it can apply the rest. */
+    boolean isStateUsable();
+}

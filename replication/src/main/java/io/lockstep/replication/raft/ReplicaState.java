@@ -1,0 +1,138 @@
+package io.lockstep.replication.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.EvictingQueue;
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.Membership;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+
+/** What all roles of one replica share: its identity, log, commit index and outgoing messages. */
+public final class ReplicaState {
+    private static final int MAX_HELD_MESSAGES = 64;
+
+    final int groupId;
+    final int nodeId;
+    final long incarnation;
+    final RaftLog log;
+    final RandomGenerator random;
+    final ReplicaListener listener;
+
+    private final Membership knownMembership;
+    private final List<Integer> lostNodeIds;
+    private final Queue<Runnable> heldSends = EvictingQueue.create(MAX_HELD_MESSAGES);
+    private long commitIndex;
+
+    /**
+     * Creates the state of a new incarnation.
+     *
+     * @param lostNodeIds nodes that an operator has declared permanently lost; no quorum or query includes them
+     */
+    public ReplicaState(
+            int groupId,
+            int nodeId,
+            List<Integer> knownVoters,
+            List<Integer> lostNodeIds,
+            RaftLog log,
+            RandomGenerator random,
+            ReplicaListener listener) {
+        checkArgument(!knownVoters.isEmpty(), "knownVoters of group %s is empty", groupId);
+        this.groupId = groupId;
+        this.nodeId = nodeId;
+        this.incarnation = random.nextLong();
+        this.knownMembership = Membership.ofVoters(knownVoters);
+        this.lostNodeIds = lostNodeIds;
+        this.log = log;
+        this.random = random;
+        this.listener = listener;
+        this.commitIndex = log.baseIndex();
+    }
+
+    public long term() {
+        return log.hardState().term();
+    }
+
+    public long commitIndex() {
+        return commitIndex;
+    }
+
+    /** Returns the membership in effect: the last one in the log, committed or not (Raft thesis, section 4.1). */
+    public Membership latestMembership() {
+        return getMembership(log.lastIndex());
+    }
+
+    public Membership getMembership(long index) {
+        return Objects.requireNonNullElse(log.findMembership(index), knownMembership);
+    }
+
+    /** Accepts outside proof that {@code position} is committed. Returns whether the log has or had that entry. */
+    public boolean markCommitted(LogPosition position) {
+        if (log.contains(position)) {
+            advanceCommitIndex(position.index());
+            return true;
+        }
+        return position.index() < log.baseIndex();
+    }
+
+    Membership knownMembership() {
+        return knownMembership;
+    }
+
+    List<Integer> voters() {
+        return excludeLostNodes(latestMembership().voters());
+    }
+
+    List<Integer> excludeLostNodes(List<Integer> nodeIds) {
+        return lostNodeIds.isEmpty()
+                ? nodeIds
+                : nodeIds.stream().filter(id -> !lostNodeIds.contains(id)).toList();
+    }
+
+    static boolean isMajority(List<Integer> voters, IntPredicate predicate) {
+        int count = 0;
+        for (int voter : voters) {
+            count += predicate.test(voter) ? 1 : 0;
+        }
+        return count > voters.size() / 2;
+    }
+
+    void advanceCommitIndex(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Appends the entries that the log lacks, replacing a conflicting suffix. Their predecessor must match. */
+    void mergeEntries(List<LogEntry> entries) {
+        for (LogEntry entry : entries) {
+            if (entry.index() > log.baseIndex() && !log.contains(entry.position())) {
+                checkState(entry.index() > commitIndex, "%s would overwrite committed index %s", this, entry.index());
+                log.append(entry);
+            }
+        }
+    }
+
+    /** Sends {@code message} once the term and vote that it may reveal are durable. */
+    void send(int destinationId, RaftMessage message) {
+        if (log.isHardStateDurable()) {
+            listener.send(destinationId, message);
+        } else {
+            heldSends.add(() -> listener.send(destinationId, message));
+        }
+    }
+
+    void releaseHeldMessages() {
+        while (log.isHardStateDurable() && !heldSends.isEmpty()) {
+            heldSends.remove().run();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "group " + groupId + " on node " + nodeId;
+    }
+}

@@ -1,0 +1,312 @@
+package io.lockstep.replication.wal;
+
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.Membership;
+import io.lockstep.replication.raft.HardState;
+import io.lockstep.replication.raft.RaftLog;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One group's view of the shared log. */
+public final class GroupLog implements RaftLog {
+    /** During replay: the term of a base whose state record has not been read yet. */
+    private static final long UNKNOWN_TERM = -1;
+
+    private final WriteAheadLog wal;
+    private final int groupId;
+    private final EntryIndex entryIndex = new EntryIndex();
+    private final EntryCache cache;
+    private final DurabilityTracker durability = new DurabilityTracker();
+    private @Nullable Owner owner;
+    private HardState hardState = HardState.INITIAL;
+    private long repairedDamageId;
+
+    /** Counts the changes that invalidate a read from disk that is in progress. */
+    private long rewriteCount;
+
+    /** The replica that uses this log. */
+    public interface Owner {
+        void onDurable();
+
+        /** Returns the highest index that a restart would not apply again. */
+        long durableAppliedIndex();
+
+        /** Returns the highest index that no follower or reader is expected to request. */
+        long computeConsumedIndex();
+    }
+
+    GroupLog(WriteAheadLog wal, int groupId) {
+        this.wal = wal;
+        this.groupId = groupId;
+        this.cache = new EntryCache(wal::addCachedBytes);
+    }
+
+    public int groupId() {
+        return groupId;
+    }
+
+    public void setOwner(Owner owner) {
+        this.owner = owner;
+    }
+
+    @Override
+    public HardState hardState() {
+        return hardState;
+    }
+
+    @Override
+    public void saveHardState(HardState state) {
+        if (!state.equals(hardState)) {
+            hardState = state;
+            writeState();
+        }
+    }
+
+    @Override
+    public boolean isHardStateDurable() {
+        return hardState.equals(durability.durableHardState);
+    }
+
+    @Override
+    public LogPosition basePosition() {
+        return entryIndex.base();
+    }
+
+    @Override
+    public long lastIndex() {
+        return entryIndex.lastIndex();
+    }
+
+    @Override
+    public long durableIndex() {
+        return durability.durableIndex;
+    }
+
+    @Override
+    public long getTerm(long index) {
+        return entryIndex.getTerm(index);
+    }
+
+    @Override
+    public long findTermStart(long index) {
+        return entryIndex.findTermStart(index);
+    }
+
+    @Override
+    public @Nullable Membership findMembership(long index) {
+        return entryIndex.findMembership(index);
+    }
+
+    @Override
+    public long lastMembershipIndex() {
+        return entryIndex.lastMembershipIndex();
+    }
+
+    @Override
+    public void append(LogEntry entry) {
+        if (entry.index() <= lastIndex()) {
+            invalidateFrom(entry.index());
+        }
+        FrameWriter writer = wal.writer();
+        int offset = WalFormat.writeEntry(writer.openFrame(), writer.openFrameLocation(), groupId, entry);
+        entryIndex.add(
+                entry, writer.openFrameLocation() + offset, writer.openFrame().size() - offset);
+        cache.add(entry);
+        durability.followOpenFrame();
+    }
+
+    @Override
+    public boolean acceptsEntries() {
+        return wal.acceptsEntries();
+    }
+
+    @Override
+    public void reset(LogPosition base, Membership membership) {
+        invalidateFrom(1);
+        entryIndex.reset(base, membership);
+        WalFormat.writeRemoval(wal.writer().openFrame(), groupId);
+        writeState();
+    }
+
+    @Override
+    public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        long endIndex = Math.min(toIndex, lastIndex());
+        if (fromIndex <= baseIndex() || fromIndex > endIndex) {
+            callback.accept(List.of());
+            return;
+        }
+        int count = entryIndex.countEntries(fromIndex, endIndex, maxBytes);
+        if (fromIndex >= cache.firstIndex()) {
+            callback.accept(cache.copyEntries(fromIndex, count));
+        } else {
+            readFromDisk(fromIndex, count, callback, () -> read(fromIndex, toIndex, maxBytes, callback));
+        }
+    }
+
+    @Override
+    public boolean isDamaged() {
+        return repairedDamageId < wal.damageId();
+    }
+
+    @Override
+    public void markRepaired() {
+        if (repairedDamageId != wal.damageId()) {
+            repairedDamageId = wal.damageId();
+            writeState();
+        }
+    }
+
+    void close() {
+        invalidateFrom(1);
+        entryIndex.reset(basePosition(), findMembership(baseIndex()));
+    }
+
+    void shrinkCache(long exemptBytes) {
+        cache.shrink(exemptBytes, durableIndex());
+    }
+
+    long findLastIndexInSegment(int segmentId) {
+        return entryIndex.findLastIndexBefore(WalFormat.toLocation(segmentId + 1, 0));
+    }
+
+    long computeDiscardableIndex(boolean overLimit) {
+        if (owner == null) {
+            return baseIndex();
+        }
+        long consumedIndex = overLimit ? Long.MAX_VALUE : owner.computeConsumedIndex();
+        return Math.max(baseIndex(), Math.min(owner.durableAppliedIndex(), consumedIndex));
+    }
+
+    void discardUpTo(long index) {
+        cache.removeUpTo(index);
+        entryIndex.advanceBase(getPosition(index), findMembership(index));
+        writeState();
+    }
+
+    /** Rewrites the entries that cannot be discarded at the end of the log, if they fit in {@code maxBytes}. */
+    void relocateUnappliedEntries(int maxBytes) {
+        long discardableIndex = computeDiscardableIndex(true);
+        if (discardableIndex + entryIndex.countEntries(discardableIndex + 1, lastIndex(), maxBytes) < lastIndex()) {
+            return;
+        }
+        long rewriteCountAtStart = rewriteCount;
+        read(discardableIndex + 1, lastIndex(), maxBytes, entries -> {
+            if (rewriteCount == rewriteCountAtStart
+                    && !entries.isEmpty()
+                    && entries.getLast().index() == lastIndex()) {
+                // One frame holds all the copies, so a crash keeps either them or the originals.
+                entries.forEach(this::append);
+                writeState();
+            }
+        });
+    }
+
+    void replayEntry(LogEntry entry, long location, int length) {
+        if (entry.index() <= baseIndex() || entry.index() > lastIndex() + 1) {
+            // The predecessor was in a deleted segment. The state record that allowed the deletion follows.
+            entryIndex.reset(
+                    entry.index() == 1 ? LogPosition.ZERO : new LogPosition(UNKNOWN_TERM, entry.index() - 1), null);
+        }
+        entryIndex.add(entry, location, length);
+    }
+
+    void replayState(GroupState state) {
+        hardState = state.hardState();
+        repairedDamageId = state.repairedDamageId();
+        if (state.base().index() >= baseIndex()) {
+            entryIndex.advanceBase(state.base(), state.baseMembership());
+        }
+    }
+
+    void finishReplay() {
+        // Both cases arise only when corruption has removed a state record.
+        if (basePosition().term() == UNKNOWN_TERM) {
+            entryIndex.reset(LogPosition.ZERO, null);
+        }
+        if (hardState.term() < lastPosition().term()) {
+            hardState = new HardState(lastPosition().term(), HardState.ABSTAINED);
+        }
+        durability.onFrameSealed();
+        durability.onFrameDurable();
+    }
+
+    private void readFromDisk(long fromIndex, int count, Consumer<List<LogEntry>> callback, Runnable retry) {
+        int diskCount = (int) Math.min(count, cache.firstIndex() - fromIndex);
+        long[] locations = entryIndex.copyLocations(fromIndex, diskCount);
+        int[] lengths = entryIndex.copyLengths(fromIndex, diskCount);
+        List<LogEntry> cachedEntries = cache.copyEntries(fromIndex + diskCount, count - diskCount);
+        long rewriteCountAtStart = rewriteCount;
+        BooleanSupplier isCurrent = () -> rewriteCount == rewriteCountAtStart && fromIndex > baseIndex();
+        wal.runtime()
+                .loop(0)
+                .runBlocking(
+                        () -> wal.files().readEntries(locations, lengths),
+                        entries -> {
+                            if (isCurrent.getAsBoolean()) {
+                                entries.addAll(cachedEntries);
+                                callback.accept(entries);
+                            } else {
+                                retry.run();
+                            }
+                        },
+                        failure -> {
+                            if (isCurrent.getAsBoolean()) {
+                                wal.runtime().halt(failure);
+                            } else {
+                                retry.run();
+                            }
+                        });
+    }
+
+    private void invalidateFrom(long index) {
+        rewriteCount++;
+        cache.removeFrom(index);
+        durability.lowerTo(index - 1);
+    }
+
+    private void writeState() {
+        GroupState state = new GroupState(hardState, basePosition(), findMembership(baseIndex()), repairedDamageId);
+        WalFormat.writeState(wal.writer().openFrame(), groupId, state);
+        durability.followOpenFrame();
+    }
+
+    /** What the frame being written holds of this group, and what the disk holds. */
+    private final class DurabilityTracker implements FrameWriter.Listener {
+        private HardState sealedHardState = HardState.INITIAL;
+        private HardState durableHardState = HardState.INITIAL;
+        private long sealedIndex;
+        private long durableIndex;
+        private boolean inOpenFrame;
+
+        void followOpenFrame() {
+            if (!inOpenFrame) {
+                inOpenFrame = true;
+                wal.writer().addListener(this);
+            }
+        }
+
+        void lowerTo(long index) {
+            sealedIndex = Math.min(sealedIndex, index);
+            durableIndex = Math.min(durableIndex, index);
+        }
+
+        @Override
+        public void onFrameSealed() {
+            inOpenFrame = false;
+            sealedHardState = hardState;
+            sealedIndex = lastIndex();
+        }
+
+        @Override
+        public void onFrameDurable() {
+            durableHardState = sealedHardState;
+            durableIndex = sealedIndex;
+            if (owner != null) {
+                owner.onDurable();
+            }
+        }
+    }
+}

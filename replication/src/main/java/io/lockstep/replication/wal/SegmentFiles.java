@@ -1,0 +1,69 @@
+package io.lockstep.replication.wal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.replication.LogEntry;
+import io.lockstep.runtime.DiskFile;
+import io.lockstep.runtime.codec.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The open segments. Every method blocks. Reads may run concurrently with each other and with the one writer. */
+final class SegmentFiles {
+    /** Zeros written ahead of the frames, so that most fsyncs need not commit a new file size. */
+    private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
+
+    private final WalDirectory directory;
+    private final Map<Integer, DiskFile> files = new ConcurrentHashMap<>();
+    private final byte[] zeros;
+    private long allocatedLocation;
+
+    SegmentFiles(WalDirectory directory, int segmentBytes) {
+        this.directory = directory;
+        this.zeros = new byte[Math.min(segmentBytes / 8, MAX_PREALLOCATION_BYTES)];
+    }
+
+    DiskFile openSegment(int segmentId) throws IOException {
+        DiskFile file = files.get(segmentId);
+        if (file == null) {
+            file = directory.openSegment(segmentId);
+            files.put(segmentId, file);
+        }
+        return file;
+    }
+
+    /** May be repeated after a failure. */
+    void writeFrame(long location, ByteWriter frame) throws IOException {
+        DiskFile file = openSegment(WalFormat.getSegmentId(location));
+        long endLocation = location + frame.size();
+        file.write(WalFormat.getOffset(location), ByteBuffer.wrap(frame.array(), 0, frame.size()));
+        if (endLocation > allocatedLocation && frame.size() < zeros.length) {
+            file.write(WalFormat.getOffset(endLocation), ByteBuffer.wrap(zeros));
+            allocatedLocation = endLocation + zeros.length;
+        }
+    }
+
+    List<LogEntry> readEntries(long[] locations, int[] lengths) throws IOException {
+        List<LogEntry> entries = new ArrayList<>(locations.length);
+        for (int i = 0; i < locations.length; i++) {
+            DiskFile file = files.get(WalFormat.getSegmentId(locations[i]));
+            if (file == null) {
+                throw new NoSuchFileException("log segment " + WalFormat.getSegmentId(locations[i]));
+            }
+            byte[] bytes = new byte[lengths[i]];
+            file.read(WalFormat.getOffset(locations[i]), ByteBuffer.wrap(bytes));
+            entries.add(WalFormat.readEntry(bytes, 0, bytes.length, locations[i]));
+        }
+        return entries;
+    }
+
+    void deleteSegment(int segmentId) throws IOException {
+        directory.deleteSegment(segmentId);
+        requireNonNull(files.remove(segmentId)).close();
+    }
+}

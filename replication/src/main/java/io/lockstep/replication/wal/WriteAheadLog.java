@@ -1,0 +1,138 @@
+package io.lockstep.replication.wal;
+
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.runtime.NodeRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The log of all groups of a node. Call it on lane 0. */
+public final class WriteAheadLog {
+    private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+    private static final int MAX_UNWRITTEN_BYTES_FOR_CLIENTS = 16 << 20;
+
+    /** Kept free for elections, checkpoints and the records that let segments be deleted. */
+    private static final long RESERVED_DISK_BYTES = 256 << 20;
+
+    private static final int DISK_SPACE_CHECK_TICKS = 10;
+
+    private final NodeRuntime runtime;
+    private final ReplicationOptions options;
+    private final Map<Integer, GroupLog> groups = new TreeMap<>();
+    private final SegmentFiles files;
+    private final FrameWriter writer;
+    private final SegmentCollector collector;
+    private final long damageId;
+    private long cachedBytes;
+    private long tickCount;
+    private boolean diskAlmostFull;
+
+    private WriteAheadLog(NodeRuntime runtime, ReplicationOptions options) throws IOException {
+        this.runtime = runtime;
+        this.options = options;
+        WalDirectory directory = new WalDirectory(runtime.disk());
+        WalReplay.Result replayed = WalReplay.replayLog(directory, new ReplayVisitor());
+        groups.values().forEach(GroupLog::finishReplay);
+        this.damageId = directory.findLatestDamageId();
+        this.files = new SegmentFiles(directory, options.segmentBytes());
+        for (int segmentId : replayed.segmentSizes().keySet()) {
+            files.openSegment(segmentId);
+        }
+        this.writer = new FrameWriter(runtime, files, options.segmentBytes(), replayed);
+        this.collector = new SegmentCollector(runtime, options, files, writer, groups.values());
+    }
+
+    /** Replays the log, which blocks. */
+    public static WriteAheadLog open(NodeRuntime runtime, ReplicationOptions options) {
+        try {
+            return new WriteAheadLog(runtime, options);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the write-ahead log: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the log of {@code groupId}, which is empty for a new group. */
+    public GroupLog openGroup(int groupId) {
+        return groups.computeIfAbsent(groupId, _ -> new GroupLog(this, groupId));
+    }
+
+    public void removeGroup(int groupId) {
+        GroupLog group = groups.remove(groupId);
+        if (group != null) {
+            group.close();
+            WalFormat.writeRemoval(writer.openFrame(), groupId);
+        }
+    }
+
+    public List<Integer> listGroupIds() {
+        return List.copyOf(groups.keySet());
+    }
+
+    public boolean hasWriteCapacity() {
+        return !diskAlmostFull && writer.openFrame().size() < MAX_UNWRITTEN_BYTES_FOR_CLIENTS;
+    }
+
+    /** Starts to make all earlier changes durable. */
+    public void flush() {
+        writer.flush();
+        if (cachedBytes > options.cacheBytes()) {
+            long exemptBytes = options.cacheBytes() / 2 / groups.size();
+            groups.values().forEach(group -> group.shrinkCache(exemptBytes));
+        }
+    }
+
+    public void tick() {
+        if (tickCount++ % DISK_SPACE_CHECK_TICKS == 0) {
+            runtime.loop(0)
+                    .runBlocking(
+                            runtime.disk()::usableBytes,
+                            bytes -> diskAlmostFull = bytes < RESERVED_DISK_BYTES,
+                            runtime::halt);
+        }
+        collector.collectOldestSegment(diskAlmostFull);
+    }
+
+    NodeRuntime runtime() {
+        return runtime;
+    }
+
+    SegmentFiles files() {
+        return files;
+    }
+
+    FrameWriter writer() {
+        return writer;
+    }
+
+    long damageId() {
+        return damageId;
+    }
+
+    boolean acceptsEntries() {
+        return writer.openFrame().size() < MAX_UNWRITTEN_BYTES;
+    }
+
+    void addCachedBytes(long byteCount) {
+        cachedBytes += byteCount;
+    }
+
+    private final class ReplayVisitor implements WalFormat.RecordVisitor {
+        @Override
+        public void visitEntry(int groupId, LogEntry entry, long location, int length) {
+            openGroup(groupId).replayEntry(entry, location, length);
+        }
+
+        @Override
+        public void visitState(int groupId, GroupState state) {
+            openGroup(groupId).replayState(state);
+        }
+
+        @Override
+        public void visitRemoval(int groupId) {
+            groups.remove(groupId);
+        }
+    }
+}

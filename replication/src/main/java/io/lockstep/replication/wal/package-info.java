@@ -1,0 +1,2 @@
+/** The segmented write-ahead log that all groups of a node share. */
+package io.lockstep.replication.wal;
