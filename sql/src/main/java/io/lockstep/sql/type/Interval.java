@@ -55,6 +55,13 @@ public record Interval(long months, long days, long micros) {
         return new Interval(months + other.months, days + other.days, sum);
     }
 
+    public Interval divide(double divisor) {
+        if (divisor == 0) {
+            throw Numerics.createDivisionByZeroError();
+        }
+        return fromFractions(months / divisor, days / divisor, micros / divisor);
+    }
+
     public Interval negate() {
         return new Interval(-months, -days, -micros);
     }

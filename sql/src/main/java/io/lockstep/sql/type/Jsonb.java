@@ -11,6 +11,8 @@ import io.lockstep.sql.SqlState;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Parses JSON and prints jsonb's canonical text: keys without duplicates, ordered by length and then by bytes. */
 public final class Jsonb {
@@ -45,6 +47,11 @@ public final class Jsonb {
                         ? a.decimalValue().compareTo(b.decimalValue())
                         : a.equals(b) ? 0 : 1,
                 right);
+    }
+
+    /** Returns the array of the jsonb texts {@code elements}, in which an SQL null becomes a JSON null. */
+    public static String formatArray(List<?> elements) {
+        return elements.stream().map(Objects::toString).collect(Collectors.joining(", ", "[", "]"));
     }
 
     public static String format(JsonNode node) {

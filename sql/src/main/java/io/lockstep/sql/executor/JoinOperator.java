@@ -1,0 +1,118 @@
+package io.lockstep.sql.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.RowCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A grace hash join. It loads the right input into a hash table; if that exceeds memory, it partitions both inputs to
+ * disk and joins each pair of partitions the same way.
+ */
+final class JoinOperator implements Operator {
+    /** A partition that is still too large at this depth is dominated by one key. */
+    private static final int MAX_DEPTH = 5;
+
+    private final ExecutionTask task;
+    private final JoinDefinition join;
+    private final Operator left;
+    private final Operator right;
+    private final int depth;
+    private final MemoryPool.Reservation memory;
+    private final ByteWriter keyBuffer = new ByteWriter();
+    private JoinHashTable table = new JoinHashTable();
+    private @Nullable Partitions partitions;
+    private int spilledTableBytes;
+    private @Nullable Operator output;
+
+    private record Partitions(SpillPartitions left, SpillPartitions right) {}
+
+    JoinOperator(ExecutionTask task, JoinDefinition join, Operator left, Operator right, int depth) {
+        this.task = task;
+        this.join = join;
+        this.left = left;
+        this.right = right;
+        this.depth = depth;
+        this.memory = task.createReservation();
+    }
+
+    @Override
+    public Object @Nullable [] nextRow() {
+        if (output == null) {
+            loadTable();
+            table.buildIndex(task);
+            output = partitions == null ? new JoinProbeOperator(task, join, left, table) : partitionInputs(partitions);
+        }
+        Object[] row = output.nextRow();
+        if (row == null) {
+            close();
+        }
+        return row;
+    }
+
+    private void loadTable() {
+        while (partitions == null) {
+            Object[] row = right.nextRow();
+            if (row == null) {
+                return;
+            }
+            if (!table.tryAdd(encodeKey(row), RowCodec.encode(row), memory)) {
+                if (depth == MAX_DEPTH || join.keyCount() == 0) {
+                    throw memory.createExhaustedError("the rows of one join key");
+                }
+                partitions = new Partitions(new SpillPartitions(task, depth), new SpillPartitions(task, depth));
+                partitions.right().appendRow(encodeKey(row), row);
+            }
+        }
+    }
+
+    private Operator partitionInputs(Partitions target) {
+        for (; spilledTableBytes < table.sizeBytes(); spilledTableBytes = table.getEntryEnd(spilledTableBytes)) {
+            task.chargeWork();
+            Object[] row = table.decodeRow(spilledTableBytes, new Object[join.rightColumnCount() + join.keyCount()], 0);
+            target.right().appendRow(encodeKey(row), row);
+        }
+        releaseTable();
+        partitionInput(right, target.right());
+        partitionInput(left, target.left());
+        return new ConcatOperator(() -> {
+            Operator leftPartition = target.left().pollPartition();
+            return leftPartition == null
+                    ? null
+                    : new JoinOperator(
+                            task,
+                            join,
+                            leftPartition,
+                            requireNonNull(target.right().pollPartition()),
+                            depth + 1);
+        });
+    }
+
+    private void partitionInput(Operator input, SpillPartitions target) {
+        for (Object[] row = input.nextRow(); row != null; row = input.nextRow()) {
+            target.appendRow(encodeKey(row), row);
+        }
+        target.finishWriting();
+    }
+
+    private byte[] encodeKey(Object[] row) {
+        return Rows.encodeKey(row, row.length - join.keyCount(), row.length, keyBuffer);
+    }
+
+    private void releaseTable() {
+        table = new JoinHashTable();
+        memory.release();
+    }
+
+    @Override
+    public void close() {
+        left.close();
+        right.close();
+        if (output != null) {
+            output.close();
+        }
+        output = () -> null;
+        releaseTable();
+    }
+}

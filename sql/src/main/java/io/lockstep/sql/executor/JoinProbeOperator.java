@@ -1,0 +1,103 @@
+package io.lockstep.sql.executor;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.plan.Plan;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a stream of left rows with a hash table of right rows. */
+final class JoinProbeOperator implements Operator {
+    private final ExecutionTask task;
+    private final JoinDefinition join;
+    private final Operator left;
+    private final JoinHashTable table;
+    private final ByteWriter keyBuffer = new ByteWriter();
+    private Object @Nullable [] leftRow;
+    private byte[] key = {};
+    private int candidateEntry;
+    private boolean isLeftRowMatched;
+    private int unmatchedScanEntry;
+
+    JoinProbeOperator(ExecutionTask task, JoinDefinition join, Operator left, JoinHashTable table) {
+        this.task = task;
+        this.join = join;
+        this.left = left;
+        this.table = table;
+    }
+
+    @Override
+    public Object @Nullable [] nextRow() {
+        while (leftRow != null || advanceLeftRow()) {
+            Object[] row = requireNonNull(leftRow);
+            Object[] match = findNextMatch(row);
+            if (match != null) {
+                return match;
+            }
+            leftRow = null;
+            if (!isLeftRowMatched && join.kind() != Plan.JoinKind.INNER) {
+                return padLeftRow(row);
+            }
+        }
+        return join.kind() == Plan.JoinKind.FULL ? findNextUnmatchedRightRow() : null;
+    }
+
+    private boolean advanceLeftRow() {
+        Object[] row = left.nextRow();
+        if (row == null) {
+            return false;
+        }
+        leftRow = row;
+        isLeftRowMatched = false;
+        key = Rows.encodeKey(row, join.leftColumnCount(), row.length, keyBuffer);
+        candidateEntry = hasNullKey(row) ? JoinHashTable.NO_ENTRY : table.findFirstMatch(key);
+        return true;
+    }
+
+    private boolean hasNullKey(Object[] row) {
+        for (int i = join.leftColumnCount(); i < row.length; i++) {
+            if (row[i] == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Object @Nullable [] findNextMatch(Object[] row) {
+        while (candidateEntry != JoinHashTable.NO_ENTRY) {
+            task.chargeWork();
+            int entry = candidateEntry;
+            Object[] output = table.decodeRow(entry, padLeftRow(row), join.leftColumnCount());
+            boolean isMatch = join.residual().test(output, task.context());
+            candidateEntry = table.findNextMatch(key, entry);
+            if (isMatch) {
+                isLeftRowMatched = true;
+                table.markMatched(entry);
+                return output;
+            }
+        }
+        return null;
+    }
+
+    private Object @Nullable [] findNextUnmatchedRightRow() {
+        while (unmatchedScanEntry < table.sizeBytes()) {
+            task.chargeWork();
+            int entry = unmatchedScanEntry;
+            unmatchedScanEntry = table.getEntryEnd(entry);
+            if (!table.isMatched(entry)) {
+                return table.decodeRow(entry, createOutputRow(), join.leftColumnCount());
+            }
+        }
+        return null;
+    }
+
+    private Object[] padLeftRow(Object[] row) {
+        Object[] output = createOutputRow();
+        System.arraycopy(row, 0, output, 0, join.leftColumnCount());
+        return output;
+    }
+
+    private Object[] createOutputRow() {
+        return new Object[join.leftColumnCount() + join.rightColumnCount()];
+    }
+}

@@ -1,0 +1,168 @@
+package io.lockstep.sql.executor;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates a plan into operators, and owns the sources and subqueries that they use. */
+final class OperatorFactory {
+    private static final Expression NULL_BIGINT = new Expression.Literal(null, SqlType.BIGINT);
+
+    private final ExecutionTask task;
+    private final ScanProvider scans;
+    private final ExpressionCompiler compiler = new ExpressionCompiler(this::compileSubquery);
+    private final List<Runnable> closeActions = new ArrayList<>();
+
+    OperatorFactory(ExecutionTask task, ScanProvider scans) {
+        this.task = task;
+        this.scans = scans;
+    }
+
+    Operator createOperator(Plan plan) {
+        return createOperator(plan, Long.MAX_VALUE);
+    }
+
+    void close() {
+        closeActions.forEach(Runnable::run);
+        closeActions.clear();
+    }
+
+    /** Creates an operator from which at most {@code rowLimit} rows are read. */
+    private Operator createOperator(Plan plan, long rowLimit) {
+        ScanQuery query = ScanQuery.match(plan);
+        if (query != null) {
+            return createScan(query);
+        }
+        return switch (plan) {
+            case Plan.Scan scan -> throw new IllegalStateException("scan of " + scan.name() + " has no normal form");
+            case Plan.Values node -> createValues(node);
+            case Plan.Unnest node -> new UnnestOperator(task, appendColumns(node.input(), List.of(node.array())));
+            case Plan.Filter node -> addFilter(createOperator(node.input()), node.predicate());
+            case Plan.Project node -> addProjection(createOperator(node.input(), rowLimit), node.expressions());
+            case Plan.Join node -> createJoin(node);
+            case Plan.Aggregate node -> createAggregate(node);
+            case Plan.Distinct node ->
+                createAggregate(new Plan.Aggregate(node.input(), Plans.getColumnReferences(node.input()), List.of()));
+            case Plan.UnionAll node -> {
+                Iterator<Plan> inputs = node.inputs().iterator();
+                yield new ConcatOperator(() -> inputs.hasNext() ? createOperator(inputs.next(), rowLimit) : null);
+            }
+            case Plan.Sort node -> addSort(createOperator(node.input()), node.keys(), rowLimit);
+            case Plan.Limit node ->
+                createLimit(node.count(), node.offset(), limit -> createOperator(node.input(), limit));
+            case Plan.Window node -> {
+                List<SortKey> keys = Stream.concat(
+                                node.partitionColumns().stream().map(SortKey::ascending), node.order().stream())
+                        .toList();
+                yield new MapOperator(addSort(createOperator(node.input()), keys, rowLimit), new RankMapper(node));
+            }
+        };
+    }
+
+    private Operator createScan(ScanQuery query) {
+        RowSource result = scans.openQuery(query);
+        if (result != null) {
+            return readSource(result);
+        }
+        return addProjection(
+                createLimit(
+                        query.limit(),
+                        query.offset(),
+                        limit -> addSort(
+                                addFilter(readSource(scans.openScan(query)), query.filter()), query.order(), limit)),
+                query.outputs());
+    }
+
+    private Operator readSource(RowSource source) {
+        closeActions.add(source::close);
+        return new SourceOperator(task, source);
+    }
+
+    private Operator createValues(Plan.Values node) {
+        List<Object[]> compiledRows =
+                node.rows().stream().<Object[]>map(compiler::createEvaluators).toList();
+        return new MapOperator(
+                readSource(RowSource.of(compiledRows)),
+                row -> Evaluator.evaluateAll((Evaluator[]) row, Rows.EMPTY, task.context()));
+    }
+
+    private Operator createJoin(Plan.Join node) {
+        JoinDefinition join = new JoinDefinition(
+                node.kind(),
+                node.left().types().size(),
+                node.right().types().size(),
+                node.leftKeys().size(),
+                compiler.createEvaluator(node.residual()));
+        return new JoinOperator(
+                task,
+                join,
+                appendColumns(node.left(), node.leftKeys()),
+                appendColumns(node.right(), node.rightKeys()),
+                0);
+    }
+
+    private Operator createAggregate(Plan.Aggregate node) {
+        AggregateDefinition definition = AggregateDefinition.of(node);
+        return new AggregateOperator(
+                task, definition, addProjection(createOperator(node.input()), definition.inputs()), 0);
+    }
+
+    private Operator createLimit(
+            @Nullable Expression count, @Nullable Expression offset, LongFunction<Operator> inputFactory) {
+        if (count == null && offset == null) {
+            return inputFactory.apply(Long.MAX_VALUE);
+        }
+        Evaluator[] bounds = compiler.createEvaluators(
+                List.of(count == null ? NULL_BIGINT : count, offset == null ? NULL_BIGINT : offset));
+        return new LimitOperator(() -> Evaluator.evaluateAll(bounds, Rows.EMPTY, task.context()), inputFactory);
+    }
+
+    private Operator addFilter(Operator input, Expression predicate) {
+        Evaluator evaluator = compiler.createEvaluator(predicate);
+        return predicate.equals(Expressions.TRUE)
+                ? input
+                : new MapOperator(input, row -> evaluator.test(row, task.context()) ? row : null);
+    }
+
+    private Operator addProjection(Operator input, List<Expression> expressions) {
+        Evaluator[] evaluators = compiler.createEvaluators(expressions);
+        return new MapOperator(input, row -> Evaluator.evaluateAll(evaluators, row, task.context()));
+    }
+
+    private Operator appendColumns(Plan input, List<Expression> expressions) {
+        Evaluator[] evaluators = compiler.createEvaluators(expressions);
+        return new MapOperator(createOperator(input), row -> {
+            Object[] output = Arrays.copyOf(row, row.length + evaluators.length);
+            for (int i = 0; i < evaluators.length; i++) {
+                output[row.length + i] = evaluators[i].evaluate(row, task.context());
+            }
+            return output;
+        });
+    }
+
+    private Operator addSort(Operator input, List<SortKey> keys, long rowLimit) {
+        return keys.isEmpty() ? input : new SortOperator(task, input, keys, rowLimit);
+    }
+
+    private Evaluator compileSubquery(Expression expression) {
+        checkArgument(
+                expression instanceof Expression.Subquery, "outer reference outside of a subquery: %s", expression);
+        Expression.Subquery subquery = (Expression.Subquery) expression;
+        SubqueryEvaluator evaluator = new SubqueryEvaluator(
+                task, subquery, compiler.createEvaluators(subquery.arguments()), new OperatorFactory(task, scans));
+        closeActions.add(evaluator::close);
+        return evaluator;
+    }
+}

@@ -1,0 +1,42 @@
+package io.lockstep.sql.executor;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the array in the last column of each row by each element and its position. */
+final class UnnestOperator implements Operator {
+    private final ExecutionTask task;
+    private final Operator input;
+    private Object[] inputRow = Rows.EMPTY;
+    private List<?> elements = List.of();
+    private int elementIndex;
+
+    UnnestOperator(ExecutionTask task, Operator input) {
+        this.task = task;
+        this.input = input;
+    }
+
+    @Override
+    public Object @Nullable [] nextRow() {
+        task.chargeWork();
+        while (elementIndex == elements.size()) {
+            Object[] row = input.nextRow();
+            if (row == null) {
+                return null;
+            }
+            inputRow = row;
+            elements = row[row.length - 1] instanceof List<?> array ? array : List.of();
+            elementIndex = 0;
+        }
+        Object[] output = Arrays.copyOf(inputRow, inputRow.length + 1);
+        output[inputRow.length - 1] = elements.get(elementIndex++);
+        output[inputRow.length] = (long) elementIndex;
+        return output;
+    }
+
+    @Override
+    public void close() {
+        input.close();
+    }
+}
