@@ -1,6 +1,7 @@
 package io.lockstep.protocol.view;
 
-import com.google.common.hash.Hashing;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.KeyCodec;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,9 +14,13 @@ public record RowDigests(long[] hashSums, long[] rowCounts) {
         return new RowDigests(new long[bucketCount], new long[bucketCount]);
     }
 
-    /** Hashes the {@code RowCodec} encoding of all output columns of a row. */
-    public static long hashRow(byte[] bytes, int offset, int length) {
-        return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
+    /** Hashes all output columns by their key encoding, so that equal values such as 1.0 and 1.00 hash equally. */
+    public static long hashRow(Object[] row, ByteWriter scratch) {
+        scratch.reset();
+        for (Object value : row) {
+            KeyCodec.writeValue(scratch, value);
+        }
+        return KeyCodec.hash(scratch.array(), 0, scratch.size());
     }
 
     public static int getBucket(long rowHash, int bucketCount) {

@@ -2,7 +2,10 @@ package io.lockstep.sql.executor;
 
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,6 +3,7 @@ package io.lockstep.sql.executor;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,7 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.Values;
 import java.util.Arrays;
 import java.util.List;

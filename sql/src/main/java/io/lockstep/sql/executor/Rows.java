@@ -1,6 +1,7 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

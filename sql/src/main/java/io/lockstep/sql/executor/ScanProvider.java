@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.sql.plan.ScanQuery;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the stored relations of one execution. */

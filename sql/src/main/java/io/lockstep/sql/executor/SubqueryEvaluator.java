@@ -8,6 +8,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.expression.SearchableArray;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

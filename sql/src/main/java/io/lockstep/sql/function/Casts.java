@@ -18,7 +18,6 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Locale;
 
 /** Implements the conversions that {@link CastRules} allows. */
 public final class Casts {
@@ -83,7 +82,7 @@ public final class Casts {
         if (target.is(TypeKind.BOOLEAN) ? !node.isBoolean() : !node.isNumber()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "cannot cast jsonb " + node.getNodeType().name().toLowerCase(Locale.ROOT) + " to type " + target);
+                    "cannot cast jsonb " + JsonFunctions.getTypeName(node) + " to type " + target);
         }
         return node.isBoolean()
                 ? (Object) node.booleanValue()

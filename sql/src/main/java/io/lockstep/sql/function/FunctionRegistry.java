@@ -35,6 +35,15 @@ public final class FunctionRegistry {
         FunctionDefinitions definitions = new FunctionDefinitions();
         ArithmeticOperators.define(definitions);
         MathFunctions.define(definitions);
+        NumericFunctions.define(definitions);
+        TextFunctions.define(definitions);
+        ByteaFunctions.define(definitions);
+        PatternFunctions.define(definitions);
+        DateTimeFunctions.define(definitions);
+        DateTimeFields.define(definitions);
+        DateTimeTemplates.define(definitions);
+        JsonFunctions.define(definitions);
+        ArrayFunctions.define(definitions);
         SessionFunctions.define(definitions);
         return definitions.build();
     }

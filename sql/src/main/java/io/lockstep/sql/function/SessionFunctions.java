@@ -66,9 +66,6 @@ final class SessionFunctions {
         functions.addNonStrict("format_type(oid, int4): text", Volatility.SESSION, createDelegate("format_type"));
         functions.addNonStrict(
                 "set_config(text, text, bool): text", Volatility.SESSION_VOLATILE, createDelegate("set_config"));
-        functions.addStable(
-                "now current_timestamp transaction_timestamp(): timestamptz",
-                (_, context) -> context.getTransactionTimestamp());
     }
 
     private static void defineAliases(FunctionDefinitions functions, String declaration, Volatility volatility) {
