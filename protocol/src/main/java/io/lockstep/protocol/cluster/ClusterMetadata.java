@@ -1,0 +1,62 @@
+package io.lockstep.protocol.cluster;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the controller's state that every node follows. Immutable; the maps iterate in key order.
+ *
+ * @param version incremented by every change
+ * @param shards by shard id
+ * @param retainedCut the oldest cut from which a dataflow may resume; shards keep their log entries after it
+ */
+public record ClusterMetadata(
+        long clusterId,
+        long version,
+        ClusterSettings settings,
+        Catalog catalog,
+        Map<Integer, ClusterNode> nodes,
+        GroupPlacement controller,
+        List<GroupPlacement> shards,
+        Map<Long, Dataflow> dataflows,
+        Cut retainedCut) {
+    public ClusterMetadata withCatalog(Catalog value) {
+        return new ClusterMetadata(
+                clusterId, version + 1, settings, value, nodes, controller, shards, dataflows, retainedCut);
+    }
+
+    /** Adds or replaces {@code dataflow}. */
+    public ClusterMetadata withDataflow(Dataflow dataflow) {
+        Map<Long, Dataflow> updated = new TreeMap<>(dataflows);
+        updated.put(dataflow.id(), dataflow);
+        return new ClusterMetadata(
+                clusterId, version + 1, settings, catalog, nodes, controller, shards, updated, retainedCut);
+    }
+
+    public int shardCount() {
+        return settings.shardCount();
+    }
+
+    public boolean isLive(int nodeId) {
+        ClusterNode node = nodes.get(nodeId);
+        return node != null && node.isLive();
+    }
+
+    /** Returns the controller's group, then the shards. */
+    public Iterable<GroupPlacement> listGroups() {
+        return Iterables.concat(List.of(controller), shards);
+    }
+
+    /** Returns the dataflow that serves {@code indexId} at {@code cutNumber}, if it still exists. Takes linear time. */
+    public @Nullable Dataflow findReadableDataflow(int indexId, long cutNumber) {
+        for (Dataflow dataflow : dataflows.values()) {
+            if (dataflow.indexId() == indexId && dataflow.isReadableAt(cutNumber)) {
+                return dataflow;
+            }
+        }
+        return null;
+    }
+}

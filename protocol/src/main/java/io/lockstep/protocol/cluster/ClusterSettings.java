@@ -1,0 +1,70 @@
+package io.lockstep.protocol.cluster;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Cluster-wide settings. Replica counts are targets, capped by the number of nodes that have the role.
+ *
+ * @param shardCount fixed for the life of the cluster
+ * @param viewReplicas replicas of each view partition, or {@link #AUTOMATIC} to use all view nodes
+ */
+public record ClusterSettings(
+        int shardCount,
+        int replicationFactor,
+        int viewPartitions,
+        int viewReplicas,
+        int projectorPartitions,
+        int projectorReplicas,
+        int deadNodeTimeoutSeconds) {
+    public static final int AUTOMATIC = 0;
+    public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, 1, AUTOMATIC, 1, 2, 300);
+
+    public ClusterSettings {
+        checkRange("shards", shardCount, 1, 1024);
+        checkRange("replication_factor", replicationFactor, 1, 7);
+        checkRange("view_partitions", viewPartitions, 1, 1024);
+        checkRange("view_replicas", viewReplicas, AUTOMATIC, 1024);
+        checkRange("projector_partitions", projectorPartitions, 1, 256);
+        checkRange("projector_replicas", projectorReplicas, 1, 7);
+        checkRange("dead_node_timeout_seconds", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
+    }
+
+    /** Returns these settings with the one that {@code ALTER SYSTEM SET} calls {@code name} replaced. */
+    public ClusterSettings withSetting(String name, int value) {
+        Map<String, Integer> values = toMap();
+        if (name.equals("shards")) {
+            throw new SqlException(SqlState.CANT_CHANGE_RUNTIME_PARAM, "cluster setting \"shards\" cannot be changed")
+                    .withHint("Restore a backup into a cluster with the new shard count.");
+        }
+        if (values.replace(name, value) == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized cluster setting \"" + name + "\"")
+                    .withHint("Cluster settings: " + String.join(", ", values.keySet()) + ".");
+        }
+        int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
+        return new ClusterSettings(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6]);
+    }
+
+    /** Returns the values by SQL name, in component order. */
+    public Map<String, Integer> toMap() {
+        Map<String, Integer> values = new LinkedHashMap<>();
+        values.put("shards", shardCount);
+        values.put("replication_factor", replicationFactor);
+        values.put("view_partitions", viewPartitions);
+        values.put("view_replicas", viewReplicas);
+        values.put("projector_partitions", projectorPartitions);
+        values.put("projector_replicas", projectorReplicas);
+        values.put("dead_node_timeout_seconds", deadNodeTimeoutSeconds);
+        return values;
+    }
+
+    private static void checkRange(String name, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "%s must be between %d and %d, but is %d".formatted(name, minimum, maximum, value));
+        }
+    }
+}

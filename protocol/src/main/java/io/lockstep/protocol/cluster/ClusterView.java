@@ -1,0 +1,28 @@
+package io.lockstep.protocol.cluster;
+
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the cuts and metadata. Thread-safe. Metadata becomes visible before the cut that needs it, so
+ * read the cut first. Roles are created only after the first cut and metadata have arrived.
+ */
+public interface ClusterView {
+    ClusterMetadata metadata();
+
+    Cut latestCut();
+
+    /** Returns a recent cut, or null if it is in the future or needs {@link ControllerClient#fetchCuts}. */
+    @Nullable
+    Cut findCut(long number);
+
+    /** Returns false while this node has lost contact with the controller, so that newer cuts may exist. */
+    boolean isConnected();
+
+    /** Runs {@code listener} on {@code loop} after {@link #latestCut} changes. Several changes may share one call. */
+    Cancellable addCutListener(EventLoop loop, Runnable listener);
+
+    /** Runs {@code listener} on {@code loop} after {@link #metadata} changes. Several changes may share one call. */
+    Cancellable addMetadataListener(EventLoop loop, Runnable listener);
+}

@@ -1,0 +1,28 @@
+package io.lockstep.protocol.cluster;
+
+import java.util.UUID;
+
+/** A change to the controller's state. {@link ControllerClient} documents each one. */
+public sealed interface ControllerCommand {
+    record ChangeCatalog(CatalogChange change) implements ControllerCommand {}
+
+    record Rebuild(int relationId) implements ControllerCommand {}
+
+    record Cancel(UUID requestId) implements ControllerCommand {}
+
+    record AlterSystem(String name, String value) implements ControllerCommand {}
+
+    record AllocateSequenceRange(int sequenceId, long minimumCallCount, int count) implements ControllerCommand {}
+
+    record TryLock(long sessionId, String key, boolean shared) implements ControllerCommand {}
+
+    record Unlock(long sessionId, String key, boolean shared) implements ControllerCommand {}
+
+    record OpenChangeFeed(long sessionId, int relationId, long startCut) implements ControllerCommand {}
+
+    record ReleaseSession(long sessionId) implements ControllerCommand {}
+
+    record RecordAudit(AuditRecord audit) implements ControllerCommand {}
+
+    record AdvanceToCut(long cutNumber) implements ControllerCommand {}
+}

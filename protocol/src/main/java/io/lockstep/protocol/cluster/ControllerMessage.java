@@ -1,0 +1,45 @@
+package io.lockstep.protocol.cluster;
+
+import com.google.common.collect.ImmutableList;
+import io.lockstep.runtime.Message;
+import io.lockstep.sql.SqlError;
+import java.util.List;
+import java.util.UUID;
+
+/** The requests of {@link ControllerClient} and their responses. Every request may be repeated. */
+public sealed interface ControllerMessage extends Message {
+    RetryLater NOT_LEADER = new RetryLater("a controller leader");
+
+    /** Runs {@code command} at most once per {@code requestId}. Answered by {@link Completed} or {@link Failed}. */
+    record Execute(UUID requestId, ControllerCommand command) implements ControllerMessage {}
+
+    /** Answered by {@link Cuts} or {@link Failed}. */
+    record FetchCuts(long firstNumber, int maxCount) implements ControllerMessage {}
+
+    /** Answered by {@link Completed} with a cut number, or {@link Failed}. */
+    record FetchFreshCut() implements ControllerMessage {}
+
+    /** Answered by {@link ClusterStatus}. */
+    record FetchStatus() implements ControllerMessage {}
+
+    record Completed(long value) implements ControllerMessage {}
+
+    record Failed(SqlError error) implements ControllerMessage {}
+
+    /** The receiver does not lead or cannot answer yet; {@code reason} completes "timed out waiting for ...". */
+    record RetryLater(String reason) implements ControllerMessage {}
+
+    /** Consecutive cuts: {@code first}, then {@code following} in {@link CutCodec} format. */
+    record Cuts(Cut first, byte[] following) implements ControllerMessage {
+        public static Cuts encode(List<Cut> cuts) {
+            return new Cuts(cuts.getFirst(), CutCodec.encode(cuts.getFirst(), cuts.subList(1, cuts.size())));
+        }
+
+        public List<Cut> decode() {
+            return ImmutableList.<Cut>builder()
+                    .add(first)
+                    .addAll(CutCodec.decode(first, following))
+                    .build();
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.lockstep.protocol.cluster;
+
+/**
+ * One committed log position per shard. Numbers are consecutive, cut 0 is empty, and no index ever decreases.
+ *
+ * @param timeMicros the controller's wall clock, for reporting lag only
+ * @param terms the term of the last included entry, by shard; must not be modified
+ * @param indexes the index of the last included entry, by shard; must not be modified
+ */
+public record Cut(long number, long catalogVersion, long timeMicros, long[] terms, long[] indexes) {
+    public static Cut createEmpty(int shardCount) {
+        return new Cut(0, 0, 0, new long[shardCount], new long[shardCount]);
+    }
+
+    public int shardCount() {
+        return indexes.length;
+    }
+
+    public long term(int shardId) {
+        return terms[shardId];
+    }
+
+    public long index(int shardId) {
+        return indexes[shardId];
+    }
+
+    public boolean covers(int shardId, long index) {
+        return indexes[shardId] >= index;
+    }
+}

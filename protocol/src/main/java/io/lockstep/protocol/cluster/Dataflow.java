@@ -1,0 +1,65 @@
+package io.lockstep.protocol.cluster;
+
+import java.util.List;
+
+/**
+ * A dataflow with its placement and life cycle. A node runs the replicas that are placed on it for as long as the
+ * dataflow is in the metadata, and deletes the state of all others.
+ *
+ * @param projectorNodeIds the replicas of each projector partition
+ * @param viewNodeIds the replicas of each view partition; a newly added one may still be copying a sibling
+ * @param activeFromCut the first readable cut, or {@link #NEVER} while it is building
+ * @param retiredAtCut the first cut that is no longer readable, or {@link #NEVER}
+ */
+public record Dataflow(
+        DataflowDefinition definition,
+        List<List<Integer>> projectorNodeIds,
+        List<List<Integer>> viewNodeIds,
+        long activeFromCut,
+        long retiredAtCut) {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** The stages of the life cycle, in order. */
+    public enum State {
+        BUILDING,
+        ACTIVE,
+        /** Kept briefly for reads at earlier cuts. */
+        RETIRED
+    }
+
+    public long id() {
+        return definition.id();
+    }
+
+    public int indexId() {
+        return definition.indexId();
+    }
+
+    public State state() {
+        if (retiredAtCut != NEVER) {
+            return State.RETIRED;
+        }
+        return activeFromCut == NEVER ? State.BUILDING : State.ACTIVE;
+    }
+
+    public boolean isReadableAt(long cutNumber) {
+        return activeFromCut <= cutNumber && cutNumber < retiredAtCut;
+    }
+
+    /** Returns the replicas, by partition, of {@link Role#PROJECTOR} or {@link Role#VIEW}. */
+    public List<List<Integer>> getNodeIds(Role role) {
+        return role == Role.PROJECTOR ? projectorNodeIds : viewNodeIds;
+    }
+
+    public Dataflow withPlacement(List<List<Integer>> projectors, List<List<Integer>> views) {
+        return new Dataflow(definition, projectors, views, activeFromCut, retiredAtCut);
+    }
+
+    public Dataflow activateAt(long cutNumber) {
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, cutNumber, retiredAtCut);
+    }
+
+    public Dataflow retireAt(long cutNumber) {
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, cutNumber);
+    }
+}

@@ -1,0 +1,35 @@
+package io.lockstep.protocol.cluster;
+
+import io.lockstep.sql.plan.Plan;
+import java.util.List;
+
+/**
+ * The immutable part of a dataflow, which maintains one generation of one index.
+ *
+ * @param id increases with every dataflow, and is the generation that users see
+ * @param relationId the indexed view or table; during its first build it is not in the catalog yet
+ * @param relationName the relation's name when the build started
+ * @param indexId the declared index, {@code relationId} for a view's implicit index, or {@link #CHANGE_FEED_INDEX_ID}
+ * @param plan the relation's rows, computed from table scans only
+ * @param keys the index order; the first key selects the view partition
+ * @param flat whether lookup joins are forbidden
+ * @param startCut the cut of the initial table scan
+ */
+public record DataflowDefinition(
+        long id,
+        int relationId,
+        String relationName,
+        int indexId,
+        Plan plan,
+        List<SortKey> keys,
+        boolean flat,
+        Cut startCut,
+        int projectorPartitions,
+        int viewPartitions) {
+    /** Marks a dataflow without view replicas, whose output a gateway streams to one session. */
+    public static final int CHANGE_FEED_INDEX_ID = 0;
+
+    public boolean isChangeFeed() {
+        return indexId == CHANGE_FEED_INDEX_ID;
+    }
+}

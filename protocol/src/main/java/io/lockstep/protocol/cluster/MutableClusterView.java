@@ -1,0 +1,116 @@
+package io.lockstep.protocol.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link ClusterView} that one writer, the cluster feed or a test, publishes to. */
+public final class MutableClusterView implements ClusterView {
+    private static final int RECENT_CUT_COUNT = 8192;
+
+    private final AtomicReferenceArray<Cut> recentCuts = new AtomicReferenceArray<>(RECENT_CUT_COUNT);
+    private final List<Listener> cutListeners = new CopyOnWriteArrayList<>();
+    private final List<Listener> metadataListeners = new CopyOnWriteArrayList<>();
+    private volatile ClusterMetadata metadata;
+    private volatile Cut latestCut;
+    private volatile boolean connected = true;
+
+    public MutableClusterView(ClusterMetadata metadata, Cut cut) {
+        this.metadata = metadata;
+        this.latestCut = cut;
+        recentCuts.set(computeSlot(cut.number()), cut);
+    }
+
+    public void publishMetadata(ClusterMetadata value) {
+        metadata = value;
+        metadataListeners.forEach(Listener::schedule);
+    }
+
+    public void publishCut(Cut cut) {
+        checkArgument(
+                cut.number() > latestCut.number(), "cut %s is not after cut %s", cut.number(), latestCut.number());
+        recentCuts.set(computeSlot(cut.number()), cut);
+        latestCut = cut;
+        cutListeners.forEach(Listener::schedule);
+    }
+
+    public void setConnected(boolean value) {
+        connected = value;
+    }
+
+    @Override
+    public ClusterMetadata metadata() {
+        return metadata;
+    }
+
+    @Override
+    public Cut latestCut() {
+        return latestCut;
+    }
+
+    @Override
+    public @Nullable Cut findCut(long number) {
+        Cut cut = recentCuts.get(computeSlot(number));
+        return cut != null && cut.number() == number ? cut : null;
+    }
+
+    @Override
+    public boolean isConnected() {
+        return connected;
+    }
+
+    @Override
+    public Cancellable addCutListener(EventLoop loop, Runnable listener) {
+        return addListener(cutListeners, new Listener(loop, listener));
+    }
+
+    @Override
+    public Cancellable addMetadataListener(EventLoop loop, Runnable listener) {
+        return addListener(metadataListeners, new Listener(loop, listener));
+    }
+
+    private static Cancellable addListener(List<Listener> listeners, Listener listener) {
+        listeners.add(listener);
+        return () -> {
+            listener.cancelled = true;
+            listeners.remove(listener);
+        };
+    }
+
+    private static int computeSlot(long cutNumber) {
+        return Math.floorMod(cutNumber, RECENT_CUT_COUNT);
+    }
+
+    /** Keeps at most one notification queued on its loop. */
+    private static final class Listener implements Runnable {
+        private final AtomicBoolean scheduled = new AtomicBoolean();
+        private final EventLoop loop;
+        private final Runnable callback;
+        private volatile boolean cancelled;
+
+        Listener(EventLoop loop, Runnable callback) {
+            this.loop = loop;
+            this.callback = callback;
+        }
+
+        void schedule() {
+            if (!scheduled.getAndSet(true)) {
+                loop.execute(this);
+            }
+        }
+
+        @Override
+        public void run() {
+            scheduled.set(false);
+            if (!cancelled) {
+                callback.run();
+            }
+        }
+    }
+}

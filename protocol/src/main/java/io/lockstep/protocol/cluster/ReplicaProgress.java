@@ -1,0 +1,26 @@
+package io.lockstep.protocol.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one replica of one partition of a dataflow.
+ *
+ * @param role {@link Role#PROJECTOR} or {@link Role#VIEW}
+ * @param appliedCut the last cut that is completely processed, or {@link #NO_CUT} during the initial scan or a copy
+ * @param checkpointCut the cut from which the replica resumes after a crash, or {@link #NO_CUT}
+ * @param rowsDone table rows that a projector's initial scan has consumed
+ * @param rowsTotal an estimate of the final {@code rowsDone}
+ * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
+ *     report one, the controller rebuilds the dataflow under a new id.
+ */
+public record ReplicaProgress(
+        long dataflowId,
+        Role role,
+        int partition,
+        long appliedCut,
+        long checkpointCut,
+        long rowsDone,
+        long rowsTotal,
+        @Nullable String failure) {
+    public static final long NO_CUT = -1;
+}

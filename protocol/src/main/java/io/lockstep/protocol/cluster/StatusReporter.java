@@ -1,0 +1,22 @@
+package io.lockstep.protocol.cluster;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Carries the status of this node's roles to the controller. */
+public interface StatusReporter {
+    /**
+     * Reports a committed position of a shard that this node leads, for the next cut. Call it on lane 0 after applying
+     * entries, and on gaining leadership. It only stores the values; batching and retransmission follow.
+     *
+     * @param catalogVersion the latest catalog version committed in the shard's log
+     */
+    void reportCommit(int shardId, long term, long index, long catalogVersion);
+
+    /** Adds a thread-safe source that each heartbeat polls, every few milliseconds during DDL. Thread-safe. */
+    void addProgressSource(Supplier<List<ReplicaProgress>> source);
+
+    /** Adds a thread-safe condition without which this node is reported as recovering. Thread-safe. */
+    void addCaughtUpCondition(BooleanSupplier condition);
+}
