@@ -1,8 +1,11 @@
 package io.lockstep.protocol.cluster;
 
 import com.google.common.collect.Iterables;
+import io.lockstep.sql.catalog.Catalog;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,24 @@ public record ClusterMetadata(
     /** Returns the controller's group, then the shards. */
     public Iterable<GroupPlacement> listGroups() {
         return Iterables.concat(List.of(controller), shards);
+    }
+
+    /** Returns the roles of which {@code nodeId} hosts a replica. A drain is complete when there are none. */
+    public Set<Role> listHostedRoles(int nodeId) {
+        Set<Role> roles = EnumSet.noneOf(Role.class);
+        for (GroupPlacement group : listGroups()) {
+            if (group.hostNodeIds().contains(nodeId)) {
+                roles.add(group.groupId() == GroupPlacement.CONTROLLER_GROUP_ID ? Role.CONTROLLER : Role.SHARD);
+            }
+        }
+        for (Dataflow dataflow : dataflows.values()) {
+            for (Role role : List.of(Role.PROJECTOR, Role.VIEW)) {
+                if (dataflow.getNodeIds(role).stream().anyMatch(nodeIds -> nodeIds.contains(nodeId))) {
+                    roles.add(role);
+                }
+            }
+        }
+        return roles;
     }
 
     /** Returns the dataflow that serves {@code indexId} at {@code cutNumber}, if it still exists. Takes linear time. */

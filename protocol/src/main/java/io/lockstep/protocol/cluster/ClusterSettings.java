@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param shardCount fixed for the life of the cluster
  * @param viewReplicas replicas of each view partition, or {@link #AUTOMATIC} to use all view nodes
+ * @param cutIntervalMillis the interval between cuts under load, or {@link #AUTOMATIC} to derive it from the node count
  */
 public record ClusterSettings(
         int shardCount,
@@ -18,7 +19,8 @@ public record ClusterSettings(
         int viewReplicas,
         int projectorPartitions,
         int projectorReplicas,
-        int deadNodeTimeoutSeconds) {
+        int deadNodeTimeoutSeconds,
+        int cutIntervalMillis) {
     public static final int AUTOMATIC = 0;
     public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, 1, AUTOMATIC, 1, 2, 300);
 
@@ -30,6 +32,26 @@ public record ClusterSettings(
         checkRange("projector_partitions", projectorPartitions, 1, 256);
         checkRange("projector_replicas", projectorReplicas, 1, 7);
         checkRange("dead_node_timeout_seconds", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
+        checkRange("cut_interval_ms", cutIntervalMillis, AUTOMATIC, 1000);
+    }
+
+    public ClusterSettings(
+            int shardCount,
+            int replicationFactor,
+            int viewPartitions,
+            int viewReplicas,
+            int projectorPartitions,
+            int projectorReplicas,
+            int deadNodeTimeoutSeconds) {
+        this(
+                shardCount,
+                replicationFactor,
+                viewPartitions,
+                viewReplicas,
+                projectorPartitions,
+                projectorReplicas,
+                deadNodeTimeoutSeconds,
+                AUTOMATIC);
     }
 
     /** Returns these settings with the one that {@code ALTER SYSTEM SET} calls {@code name} replaced. */
@@ -44,7 +66,8 @@ public record ClusterSettings(
                     .withHint("Cluster settings: " + String.join(", ", values.keySet()) + ".");
         }
         int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
-        return new ClusterSettings(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6]);
+        return new ClusterSettings(
+                fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]);
     }
 
     /** Returns the values by SQL name, in component order. */
@@ -57,6 +80,7 @@ public record ClusterSettings(
         values.put("projector_partitions", projectorPartitions);
         values.put("projector_replicas", projectorReplicas);
         values.put("dead_node_timeout_seconds", deadNodeTimeoutSeconds);
+        values.put("cut_interval_ms", cutIntervalMillis);
         return values;
     }
 

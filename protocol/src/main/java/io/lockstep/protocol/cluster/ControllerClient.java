@@ -12,6 +12,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogChange;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -187,7 +188,7 @@ public final class ControllerClient {
         }
 
         private void retry(ControllerMessage.RetryLater cause) {
-            if (request instanceof ControllerMessage.Execute && !cause.equals(ControllerMessage.NOT_LEADER)) {
+            if (cause.equals(ControllerMessage.BUILD_RUNNING)) {
                 // The leader is working on the command, and a build may take hours.
                 startNanos = loop.nowNanos();
             }

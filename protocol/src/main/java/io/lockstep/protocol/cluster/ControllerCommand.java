@@ -1,5 +1,6 @@
 package io.lockstep.protocol.cluster;
 
+import io.lockstep.sql.catalog.CatalogChange;
 import java.util.UUID;
 
 /** A change to the controller's state. {@link ControllerClient} documents each one. */

@@ -9,6 +9,7 @@ import java.util.UUID;
 /** The requests of {@link ControllerClient} and their responses. Every request may be repeated. */
 public sealed interface ControllerMessage extends Message {
     RetryLater NOT_LEADER = new RetryLater("a controller leader");
+    RetryLater BUILD_RUNNING = new RetryLater("the build");
 
     /** Runs {@code command} at most once per {@code requestId}. Answered by {@link Completed} or {@link Failed}. */
     record Execute(UUID requestId, ControllerCommand command) implements ControllerMessage {}

@@ -1,6 +1,7 @@
 package io.lockstep.protocol.cluster;
 
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.SortKey;
 import java.util.List;
 
 /**

@@ -1,0 +1,16 @@
+package io.lockstep.controller;
+
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.sql.catalog.Catalog;
+import java.util.List;
+
+/**
+ * The configuration with which a node finds its cluster, and with which the seeds create a new one.
+ *
+ * @param seedIds the initial controller voters, whose addresses the network knows
+ * @param initialNodeCount how many nodes must register before shards are first placed
+ * @param settings used only when the cluster is created
+ * @param catalog used only when the cluster is created; it holds the first user
+ */
+public record ClusterBootstrap(
+        List<Integer> seedIds, int initialNodeCount, ClusterSettings settings, Catalog catalog) {}

@@ -1,0 +1,116 @@
+package io.lockstep.controller;
+
+import io.lockstep.controller.feed.ClusterIdentity;
+import io.lockstep.controller.feed.ClusterMember;
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The controller module's presence on every node: its membership in the cluster and, while the placement says so, a
+ * replica of the controller. Everything runs on lane 0.
+ */
+public final class ControllerHost {
+    private final NodeRuntime runtime;
+    private final ControllerReplica replica;
+    private final ClusterMember member;
+    private final RpcEndpoint rpc;
+
+    private ControllerHost(
+            NodeRuntime runtime,
+            ReplicationHost replication,
+            ClusterBootstrap bootstrap,
+            NodeDescriptor descriptor,
+            Consumer<ControllerHost> onJoined)
+            throws IOException {
+        ClusterIdentity identity = ClusterIdentity.load(runtime.disk());
+        if (identity != null && identity.nodeId() != runtime.nodeId()) {
+            throw new IOException("the data directory belongs to node %d, not node %d"
+                    .formatted(identity.nodeId(), runtime.nodeId()));
+        }
+        this.runtime = runtime;
+        this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
+        this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap);
+        this.member = new ClusterMember(runtime, replication, descriptor, bootstrap.seedIds(), identity, () -> {
+            followPlacement();
+            clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
+            ClusterMetrics.register(runtime.metrics(), clusterView());
+            onJoined.accept(this);
+        });
+        // The controller must run before any metadata can arrive, so its first start relies on local knowledge.
+        List<Integer> voters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
+        if (voters.contains(runtime.nodeId())
+                || replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID)) {
+            replica.start(voters);
+        }
+    }
+
+    /**
+     * Starts to join the cluster. Once the first metadata and cut have arrived, {@code onJoined} runs on lane 0 and
+     * creates the node's other roles. Thread-safe.
+     */
+    public static void start(
+            NodeRuntime runtime,
+            ReplicationHost replication,
+            ClusterBootstrap bootstrap,
+            NodeDescriptor descriptor,
+            Consumer<ControllerHost> onJoined) {
+        runtime.loop(Service.CONTROLLER.lane()).execute(() -> {
+            try {
+                new ControllerHost(runtime, replication, bootstrap, descriptor, onJoined);
+            } catch (IOException e) {
+                runtime.halt(e);
+            }
+        });
+    }
+
+    public ClusterView clusterView() {
+        return member.clusterView();
+    }
+
+    public StatusReporter statusReporter() {
+        return member.statusReporter();
+    }
+
+    /** Returns whether the feed is connected and all conditions of the status reporter hold. Thread-safe. */
+    public boolean isCaughtUp() {
+        return member.isCaughtUp();
+    }
+
+    private void followPlacement() {
+        GroupPlacement placement = clusterView().metadata().controller();
+        if (placement.hostNodeIds().contains(runtime.nodeId())) {
+            replica.start(placement.voters());
+        } else {
+            replica.stop();
+        }
+    }
+
+    private void onRequest(Address sender, Message request, Consumer<Message> responder) {
+        if (replica.handleAsLeader(sender, request, responder)) {
+            return;
+        }
+        responder.accept(ControllerMessage.NOT_LEADER);
+        if (request instanceof FeedMessage.Join && member.hasJoined()) {
+            ClusterMetadata metadata = clusterView().metadata();
+            ClusterNode leader = metadata.nodes().get(metadata.controller().leaderId());
+            if (leader != null) {
+                rpc.endpoint().send(sender, new FeedMessage.Redirect(leader.descriptor()));
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.lockstep.controller;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.leader.ControllerLeader;
+import io.lockstep.controller.state.CheckpointStore;
+import io.lockstep.controller.state.ControllerEntry;
+import io.lockstep.controller.state.ControllerSnapshot;
+import io.lockstep.controller.state.ControllerState;
+import io.lockstep.controller.state.SnapshotTransfer;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.replication.SnapshotReader;
+import io.lockstep.replication.SnapshotWriter;
+import io.lockstep.replication.StateMachine;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of the controller's log: it applies entries, checkpoints, and runs the leader while it leads. */
+final class ControllerReplica implements StateMachine {
+    private static final long CHECKPOINT_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+    private final ReplicationHost replication;
+    private final RpcEndpoint rpc;
+    private final ClusterBootstrap bootstrap;
+    private final CheckpointStore checkpoints;
+    private LogPosition appliedPosition = LogPosition.ZERO;
+    private boolean checkpointScheduled;
+    private @Nullable ControllerState state;
+    private @Nullable ReplicatedGroup group;
+    private @Nullable ClusterCreator creator;
+    private @Nullable ControllerLeader leader;
+
+    ControllerReplica(NodeRuntime runtime, ReplicationHost replication, RpcEndpoint rpc, ClusterBootstrap bootstrap)
+            throws IOException {
+
+        this.replication = replication;
+        this.rpc = rpc;
+        this.bootstrap = bootstrap;
+        this.checkpoints = new CheckpointStore(runtime.disk(), rpc.endpoint().loop());
+        ControllerSnapshot snapshot = checkpoints.load();
+        if (snapshot != null) {
+            restore(snapshot.position(), snapshot);
+        }
+    }
+
+    void start(List<Integer> knownVoters) {
+        if (group == null) {
+            group = replication.addGroup(GroupPlacement.CONTROLLER_GROUP_ID, knownVoters, appliedPosition, this);
+        }
+    }
+
+    void stop() {
+        if (group != null) {
+            onLeadershipLost();
+            replication.removeGroup(GroupPlacement.CONTROLLER_GROUP_ID);
+            group = null;
+        }
+        restore(LogPosition.ZERO, null);
+    }
+
+    /** Returns false, without responding, if this replica does not lead. */
+    boolean handleAsLeader(Address sender, Message request, Consumer<Message> responder) {
+        if (leader != null) {
+            leader.onRequest(sender, request, responder);
+            return true;
+        }
+        if (creator != null && request instanceof FeedMessage.Join join) {
+            creator.onJoin(join);
+            return true;
+        }
+        return false;
+    }
+
+    @Override
+    public void apply(LogEntry entry) {
+        appliedPosition = entry.position();
+        scheduleCheckpoint();
+        if (!entry.isCommand()) {
+            return;
+        }
+        switch (ControllerEntry.CODEC.decode(entry.payload())) {
+            case ControllerEntry.CreateCluster(ClusterMetadata metadata) -> {
+                checkState(state == null, "entry %s creates the cluster a second time", appliedPosition);
+                state = new ControllerState(metadata);
+                if (creator != null) {
+                    onLeadershipGained(entry.term());
+                }
+            }
+            case ControllerEntry.Update update -> {
+                requireNonNull(state).apply(update);
+                if (leader != null) {
+                    leader.onCommitted(update);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+        ReplicatedGroup ledGroup = requireNonNull(group);
+        Consumer<ControllerEntry> log = entry -> ledGroup.propose(ControllerEntry.CODEC.encode(entry));
+        creator = state == null ? new ClusterCreator(rpc.endpoint(), bootstrap, log) : null;
+        leader = state == null ? null : new ControllerLeader(rpc, state, log);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        if (leader != null) {
+            leader.close();
+        }
+        leader = null;
+        creator = null;
+    }
+
+    @Override
+    public SnapshotReader openSnapshot() {
+        return SnapshotTransfer.openReader(
+                appliedPosition, state == null ? null : state.createSnapshot(appliedPosition));
+    }
+
+    @Override
+    public SnapshotWriter installSnapshot(LogPosition position) {
+        restore(LogPosition.ZERO, null);
+        return SnapshotTransfer.openWriter((snapshot, onDurable) -> {
+            restore(position, snapshot);
+            if (snapshot == null) {
+                onDurable.run();
+            } else {
+                checkpoints.save(snapshot, onDurable);
+            }
+        });
+    }
+
+    private void restore(LogPosition position, @Nullable ControllerSnapshot snapshot) {
+        appliedPosition = position;
+        state = snapshot == null ? null : new ControllerState(snapshot);
+    }
+
+    private void scheduleCheckpoint() {
+        if (!checkpointScheduled) {
+            checkpointScheduled = true;
+            rpc.endpoint().loop().schedule(CHECKPOINT_INTERVAL_NANOS, this::writeCheckpoint);
+        }
+    }
+
+    private void writeCheckpoint() {
+        checkpointScheduled = false;
+        ControllerState saved = state;
+        LogPosition position = appliedPosition;
+        if (!checkpoints.isIdle()) {
+            scheduleCheckpoint();
+        } else if (saved != null) {
+            checkpoints.save(saved.createSnapshot(position), () -> {
+                if (group != null && saved.equals(state)) {
+                    group.setDurableAppliedIndex(position.index());
+                }
+            });
+        }
+    }
+}

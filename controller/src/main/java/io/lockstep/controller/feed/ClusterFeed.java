@@ -1,0 +1,184 @@
+package io.lockstep.controller.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.controller.feed.FeedMessage.Heartbeat;
+import io.lockstep.controller.feed.FeedMessage.Update;
+import io.lockstep.controller.state.MetadataDelta;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.CutCodec;
+import io.lockstep.protocol.cluster.MutableClusterView;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Network;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Follows the controller's log into the {@link ClusterView}, relays it to child nodes, and sends heartbeats upward. */
+final class ClusterFeed {
+    static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    private static final long MIN_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+    private static final long CATCH_UP_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+    private final Endpoint endpoint;
+    private final EventLoop loop;
+    private final Network network;
+    private final MutableClusterView view;
+    private final Supplier<NodeStatus> statusSource;
+    private final FeedPublisher publisher;
+    private final Upstream upstream;
+    private final Map<Integer, NodeStatus> unsentStatuses = new LinkedHashMap<>();
+    private Cancellable heartbeatTimer = Cancellable.NONE;
+    private long schemaChangeNanos;
+    private long nextCatchUpNanos;
+
+    ClusterFeed(Endpoint endpoint, Network network, MutableClusterView view, Supplier<NodeStatus> statusSource) {
+        this.endpoint = endpoint;
+        this.loop = endpoint.loop();
+        this.network = network;
+        this.view = view;
+        this.statusSource = statusSource;
+        this.publisher = new FeedPublisher(endpoint, view.metadata(), view.latestCut(), view::findCut);
+        this.upstream = new Upstream(endpoint);
+        this.schemaChangeNanos = loop.nowNanos();
+        this.nextCatchUpNanos = loop.nowNanos();
+        registerAddresses(view.metadata().nodes().values());
+        updateParents();
+        scheduleHeartbeat(0);
+    }
+
+    void onHeartbeat(int nodeId, Heartbeat heartbeat) {
+        heartbeat.statuses().forEach(status -> unsentStatuses.put(status.nodeId(), status));
+        publisher.answerHeartbeat(nodeId, heartbeat, upstream.getAgeNanos());
+    }
+
+    void onUnsubscribe(int nodeId) {
+        publisher.unsubscribe(nodeId);
+    }
+
+    void onUpdate(Address sender, Update update) {
+        if (update.clusterId() != view.metadata().clusterId()) {
+            return;
+        }
+        List<MetadataDelta> deltas =
+                update.metadataVersion() > view.metadata().version() ? applyMetadata(update) : List.of();
+        if (update.metadataVersion() <= view.metadata().version() && applyCuts(update)) {
+            upstream.recordUpdate(sender, update.ageNanos());
+            view.setConnected(upstream.isConnected());
+        } else if (loop.nowNanos() >= nextCatchUpNanos) {
+            nextCatchUpNanos = loop.nowNanos() + CATCH_UP_INTERVAL_NANOS;
+            sendHeartbeat(sender, List.of());
+        }
+        publisher.publish(view.metadata(), deltas, view.latestCut(), upstream.getAgeNanos());
+    }
+
+    /** Returns the deltas that were applied. */
+    private List<MetadataDelta> applyMetadata(Update update) {
+        ClusterMetadata metadata = view.metadata();
+        if (update.metadata() != null) {
+            metadata = update.metadata();
+            registerAddresses(metadata.nodes().values());
+        }
+        List<MetadataDelta> applied = new ArrayList<>();
+        for (MetadataDelta delta : update.deltas()) {
+            if (delta.version() == metadata.version() + 1) {
+                metadata = delta.applyTo(metadata);
+                registerAddresses(delta.nodes());
+                applied.add(delta);
+            }
+        }
+        if (metadata.version() > view.metadata().version()) {
+            publishMetadata(metadata);
+        }
+        return applied;
+    }
+
+    private void publishMetadata(ClusterMetadata metadata) {
+        ClusterMetadata previous = view.metadata();
+        view.publishMetadata(metadata);
+        boolean schemaChanged =
+                metadata.catalog().version() != previous.catalog().version()
+                        || !previous.dataflows()
+                                .keySet()
+                                .containsAll(metadata.dataflows().keySet());
+        if (schemaChanged) {
+            schemaChangeNanos = loop.nowNanos();
+        }
+        if (updateParents() || schemaChanged) {
+            scheduleHeartbeat(0);
+        }
+    }
+
+    /** Returns false if cuts are missing between the latest one and those of {@code update}. */
+    private boolean applyCuts(Update update) {
+        Cut base = update.baseCut() != null ? update.baseCut() : view.findCut(update.baseCutNumber());
+        if (base == null) {
+            return update.baseCutNumber() < view.latestCut().number();
+        }
+        publishIfNew(base);
+        CutCodec.decode(base, update.cuts()).forEach(this::publishIfNew);
+        return true;
+    }
+
+    private void publishIfNew(Cut cut) {
+        if (cut.number() > view.latestCut().number()) {
+            view.publishCut(cut);
+        }
+    }
+
+    private void registerAddresses(Collection<ClusterNode> nodes) {
+        nodes.forEach(
+                node -> network.setPeerAddress(node.nodeId(), node.descriptor().peerAddress()));
+    }
+
+    private boolean updateParents() {
+        return upstream.setParents(
+                new RelayTree(view.metadata()).listParents(endpoint.address().nodeId()));
+    }
+
+    private void scheduleHeartbeat(long delayNanos) {
+        heartbeatTimer.cancel();
+        heartbeatTimer = loop.schedule(delayNanos, this::sendHeartbeats);
+    }
+
+    private void sendHeartbeats() {
+        unsentStatuses.put(endpoint.address().nodeId(), statusSource.get());
+        List<NodeStatus> statuses = List.copyOf(unsentStatuses.values());
+        unsentStatuses.clear();
+        Address healthyParent = upstream.findHealthyParent();
+        Set<Address> destinations = new LinkedHashSet<>(upstream.parentAddresses());
+        if (healthyParent == null) {
+            view.metadata()
+                    .controller()
+                    .hostNodeIds()
+                    .forEach(id -> destinations.add(Service.CONTROLLER.addressOn(id)));
+        }
+        for (Address destination : destinations) {
+            sendHeartbeat(
+                    destination, healthyParent == null || destination.equals(healthyParent) ? statuses : List.of());
+        }
+        view.setConnected(upstream.isConnected());
+        // DDL waits for statuses, so they are frequent just after a schema change and then back off.
+        long delayNanos = (loop.nowNanos() - schemaChangeNanos) / 3;
+        scheduleHeartbeat(Math.clamp(delayNanos, MIN_HEARTBEAT_INTERVAL_NANOS, HEARTBEAT_INTERVAL_NANOS));
+    }
+
+    private void sendHeartbeat(Address destination, List<NodeStatus> statuses) {
+        boolean treeChild = upstream.parentAddresses().contains(destination);
+        endpoint.send(
+                destination,
+                new Heartbeat(view.metadata().version(), view.latestCut().number(), treeChild, statuses));
+    }
+}

@@ -1,0 +1,203 @@
+package io.lockstep.controller.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.MutableClusterView;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers this process with the controller, and then runs its feed and its status reporting. */
+public final class ClusterMember {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
+    private static final int JOIN_ATTEMPTS_PER_WARNING = 50;
+
+    private record Session(MutableClusterView view, ClusterFeed feed, NodeReporter reporter, GroupAgent groups) {}
+
+    private final NodeRuntime runtime;
+    private final ReplicationHost replication;
+    private final NodeDescriptor descriptor;
+    private final Runnable onJoined;
+    private final Endpoint endpoint;
+    private final long incarnation;
+    private final Set<Integer> contactNodeIds;
+    private volatile @Nullable Session session;
+    private @Nullable ClusterIdentity storedIdentity;
+    private boolean savingIdentity;
+    private int joinAttemptCount;
+
+    /** Must be called on lane 0, where {@code onJoined} later runs. */
+    public ClusterMember(
+            NodeRuntime runtime,
+            ReplicationHost replication,
+            NodeDescriptor descriptor,
+            List<Integer> seedIds,
+            @Nullable ClusterIdentity storedIdentity,
+            Runnable onJoined) {
+        this.runtime = runtime;
+        this.replication = replication;
+        this.descriptor = descriptor;
+        this.storedIdentity = storedIdentity;
+        this.onJoined = onJoined;
+        this.contactNodeIds = new TreeSet<>(seedIds);
+        Address address = Service.CLUSTER_FEED.addressOn(runtime.nodeId());
+        this.endpoint =
+                RpcEndpoint.bind(runtime.network(), address, this::onMessage).endpoint();
+        this.incarnation = endpoint.loop().random().nextLong();
+        if (storedIdentity != null) {
+            storedIdentity.controllerHosts().forEach(this::addContact);
+        }
+        endpoint.loop().execute(this::tick);
+    }
+
+    public ClusterView clusterView() {
+        return getSession().view();
+    }
+
+    public StatusReporter statusReporter() {
+        return getSession().reporter();
+    }
+
+    public boolean hasJoined() {
+        return session != null;
+    }
+
+    /** Returns whether the feed is connected and every registered role has caught up. Thread-safe. */
+    public boolean isCaughtUp() {
+        Session current = session;
+        return current != null
+                && current.view().isConnected()
+                && current.reporter().isCaughtUp();
+    }
+
+    private Session getSession() {
+        return requireNonNull(session, "the node has not joined its cluster yet");
+    }
+
+    private void tick() {
+        endpoint.loop().schedule(ClusterFeed.HEARTBEAT_INTERVAL_NANOS, this::tick);
+        Session current = session;
+        if (current != null) {
+            current.reporter().resendReports();
+            saveIdentity(ClusterIdentity.create(runtime.nodeId(), current.view().metadata()));
+        }
+        if (current != null
+                && current.view().isConnected()
+                && isRegistered(current.view().metadata())) {
+            joinAttemptCount = 0;
+        } else {
+            sendJoin();
+        }
+    }
+
+    private void sendJoin() {
+        if (++joinAttemptCount % JOIN_ATTEMPTS_PER_WARNING == 0) {
+            LOG.warn(
+                    "Waiting for a controller leader through nodes {}; a new cluster needs all its initial nodes",
+                    contactNodeIds);
+        } else if (session != null) {
+            // Heartbeats normally restore contact. A join, which costs the complete metadata, is the last resort.
+            return;
+        }
+        long clusterId = storedIdentity == null ? 0 : storedIdentity.clusterId();
+        for (int nodeId : contactNodeIds) {
+            endpoint.send(
+                    Service.CONTROLLER.addressOn(nodeId), new FeedMessage.Join(descriptor, incarnation, clusterId));
+        }
+    }
+
+    private void addContact(NodeDescriptor contact) {
+        if (contactNodeIds.add(contact.nodeId())) {
+            runtime.network().setPeerAddress(contact.nodeId(), contact.peerAddress());
+        }
+    }
+
+    private boolean isRegistered(ClusterMetadata metadata) {
+        ClusterNode node = metadata.nodes().get(runtime.nodeId());
+        return node != null && node.incarnation() == incarnation;
+    }
+
+    private void onMessage(Address sender, Message message, Consumer<Message> responder) {
+        Session current = session;
+        if (message instanceof FeedMessage.Redirect(NodeDescriptor leader)) {
+            addContact(leader);
+        } else if (message instanceof FeedMessage.JoinRefused refusal && refusal.incarnation() == incarnation) {
+            runtime.halt(new IllegalStateException(refusal.reason()));
+        } else if (current != null) {
+            dispatch(current, sender, message, responder);
+        } else if (message instanceof FeedMessage.Update update) {
+            startSession(sender, update);
+        }
+    }
+
+    private static void dispatch(Session session, Address sender, Message message, Consumer<Message> responder) {
+        switch (message) {
+            case FeedMessage.Update update -> session.feed().onUpdate(sender, update);
+            case FeedMessage.Heartbeat heartbeat -> session.feed().onHeartbeat(sender.nodeId(), heartbeat);
+            case FeedMessage.Unsubscribe _ -> session.feed().onUnsubscribe(sender.nodeId());
+            case FeedMessage.ConfirmCommits _ -> {
+                long clusterId = session.view().metadata().clusterId();
+                session.groups()
+                        .confirmCommits(commits ->
+                                responder.accept(new FeedMessage.GroupReport(clusterId, commits, List.of())));
+            }
+            default ->
+                LOG.warn("Ignoring unexpected {} from {}", message.getClass().getName(), sender);
+        }
+    }
+
+    /** Accepts only metadata that contains this process, so roles never act on a placement older than their disk. */
+    private void startSession(Address sender, FeedMessage.Update update) {
+        ClusterMetadata metadata = update.metadata();
+        if (metadata == null || update.baseCut() == null || !isRegistered(metadata)) {
+            return;
+        }
+        MutableClusterView view = new MutableClusterView(metadata, update.baseCut());
+        GroupAgent groups = new GroupAgent(runtime.nodeId(), replication, view);
+        NodeReporter reporter = new NodeReporter(endpoint, view, groups);
+        reporter.addCaughtUpCondition(replication::isCaughtUp);
+        ClusterFeed feed = new ClusterFeed(endpoint, runtime.network(), view, () -> reporter.createStatus(incarnation));
+        feed.onUpdate(sender, update);
+        session = new Session(view, feed, reporter, groups);
+        saveIdentity(ClusterIdentity.create(runtime.nodeId(), metadata));
+        LOG.info(
+                "Joined cluster {} at cut {}",
+                Long.toHexString(metadata.clusterId()),
+                view.latestCut().number());
+        onJoined.run();
+    }
+
+    private void saveIdentity(ClusterIdentity identity) {
+        if (savingIdentity || identity.equals(storedIdentity)) {
+            return;
+        }
+        savingIdentity = true;
+        endpoint.loop()
+                .runBlocking(
+                        () -> identity.save(runtime.disk()),
+                        saved -> {
+                            storedIdentity = saved;
+                            savingIdentity = false;
+                        },
+                        failure -> {
+                            LOG.warn("Cannot store the cluster identity; retrying: {}", failure.toString());
+                            savingIdentity = false;
+                        });
+    }
+}

@@ -1,0 +1,69 @@
+package io.lockstep.controller.feed;
+
+import io.lockstep.controller.state.MetadataDelta;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.runtime.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between the nodes' feeds and the controller. All are idempotent and repeated periodically. */
+public sealed interface FeedMessage extends Message {
+    /**
+     * Registers a process. The leader answers with a complete {@link Update}, other nodes with a {@link Redirect}.
+     *
+     * @param clusterId the cluster that the node's disk belongs to, or 0 for an empty disk
+     */
+    record Join(NodeDescriptor descriptor, long incarnation, long clusterId) implements FeedMessage {}
+
+    record Redirect(NodeDescriptor leader) implements FeedMessage {}
+
+    /** Stops the process {@code incarnation}, which must not join. */
+    record JoinRefused(long incarnation, String reason) implements FeedMessage {}
+
+    /**
+     * Renews a subscription, requests an {@link Update} from the given position, and carries statuses upward.
+     *
+     * @param treeChild whether the relay tree assigns the sender to the receiver, which then must accept it
+     */
+    record Heartbeat(long metadataVersion, long cutNumber, boolean treeChild, List<NodeStatus> statuses)
+            implements FeedMessage {}
+
+    record Unsubscribe() implements FeedMessage {}
+
+    /**
+     * Brings the receiver to {@code metadataVersion}, by {@code metadata} or {@code deltas}, and then delivers cuts.
+     *
+     * @param baseCut the cut {@code baseCutNumber}, if the receiver lacks it
+     * @param cuts the cuts after {@code baseCutNumber}, in {@link CutCodec} format
+     * @param ageNanos the time since the sender's information left the controller, excluding network delays
+     */
+    record Update(
+            long clusterId,
+            long metadataVersion,
+            @Nullable ClusterMetadata metadata,
+            List<MetadataDelta> deltas,
+            long baseCutNumber,
+            @Nullable Cut baseCut,
+            byte[] cuts,
+            long ageNanos)
+            implements FeedMessage {}
+
+    /** Sent straight to the controller by nodes that lead groups, of which there are at most one per shard. */
+    record GroupReport(long clusterId, List<Commit> commits, List<Leadership> ledGroups) implements FeedMessage {}
+
+    /** Asks for a {@link GroupReport} of the shards whose leadership a quorum confirms after this request. */
+    record ConfirmCommits() implements FeedMessage {}
+
+    /** A committed position, at or before which the shard's log has reached {@code catalogVersion}. */
+    record Commit(int shardId, long term, long index, long catalogVersion) {}
+
+    /**
+     * A group that the sender leads.
+     *
+     * @param reachedTargetVersion the {@link GroupPlacement#targetVersion} whose voters are the group's committed and
+     *     stable membership, or -1
+     */
+    record Leadership(int groupId, long term, int reachedTargetVersion) {}
+}

@@ -1,0 +1,125 @@
+package io.lockstep.controller.feed;
+
+import io.lockstep.controller.feed.FeedMessage.Commit;
+import io.lockstep.controller.feed.FeedMessage.Leadership;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.ReplicationHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Acts for the controller on the Raft groups that this node leads. */
+final class GroupAgent {
+    /** Each transfer pauses a shard's writes for a round trip, so they are spread over time. */
+    private static final int MAX_TRANSFERS_PER_PASS = 8;
+
+    private final int nodeId;
+    private final ReplicationHost replication;
+    private final ClusterView view;
+
+    GroupAgent(int nodeId, ReplicationHost replication, ClusterView view) {
+        this.nodeId = nodeId;
+        this.replication = replication;
+        this.view = view;
+    }
+
+    @Nullable
+    ReplicatedGroup findLedGroup(int groupId) {
+        ReplicatedGroup group = replication.findGroup(groupId);
+        return group != null && group.isLeader() ? group : null;
+    }
+
+    /** Moves memberships and leaderships toward the placement. */
+    void applyPlacement() {
+        if (!view.isConnected()) {
+            return;
+        }
+        ClusterMetadata metadata = view.metadata();
+        int transferCount = 0;
+        for (GroupPlacement placement : metadata.listGroups()) {
+            ReplicatedGroup group = findLedGroup(placement.groupId());
+            if (group == null) {
+                continue;
+            }
+            group.setTargetVoters(placement.targetVoters());
+            if (transferCount < MAX_TRANSFERS_PER_PASS
+                    && hasReachedTarget(group, placement)
+                    && shouldTransfer(metadata, placement)) {
+                group.transferLeadership(placement.preferredLeaderId());
+                transferCount += group.isLeader() ? 0 : 1;
+            }
+        }
+    }
+
+    List<Leadership> listLeaderships() {
+        List<Leadership> leaderships = new ArrayList<>();
+        for (GroupPlacement placement : view.metadata().listGroups()) {
+            ReplicatedGroup group = findLedGroup(placement.groupId());
+            if (group != null) {
+                int reachedVersion =
+                        view.isConnected() && hasReachedTarget(group, placement) ? placement.targetVersion() : -1;
+                leaderships.add(new Leadership(placement.groupId(), group.term(), reachedVersion));
+            }
+        }
+        return leaderships;
+    }
+
+    /** Runs a ReadIndex on every shard that this node leads, and returns the confirmed positions. */
+    void confirmCommits(Consumer<List<Commit>> onConfirmed) {
+        Confirmation confirmation = new Confirmation(onConfirmed);
+        for (int shardId = 0; shardId < view.metadata().shardCount(); shardId++) {
+            ReplicatedGroup group = findLedGroup(shardId);
+            if (group != null) {
+                group.readIndex(confirmation.addShard(shardId));
+            }
+        }
+        confirmation.countDown();
+    }
+
+    private boolean shouldTransfer(ClusterMetadata metadata, GroupPlacement placement) {
+        ClusterNode preferred = metadata.nodes().get(placement.preferredLeaderId());
+        return preferred != null && preferred.nodeId() != nodeId && preferred.liveness() == ClusterNode.Liveness.UP;
+    }
+
+    private static boolean hasReachedTarget(ReplicatedGroup group, GroupPlacement placement) {
+        return group.membership().isStable() && group.membership().voters().equals(placement.targetVoters());
+    }
+
+    private static final class Confirmation {
+        private final List<Commit> commits = new ArrayList<>();
+        private final Consumer<List<Commit>> onComplete;
+        private int pendingCount = 1;
+
+        Confirmation(Consumer<List<Commit>> onComplete) {
+            this.onComplete = onComplete;
+        }
+
+        ReplicatedGroup.ReadIndexCallback addShard(int shardId) {
+            pendingCount++;
+            return new ReplicatedGroup.ReadIndexCallback() {
+                @Override
+                public void onConfirmed(LogPosition position) {
+                    commits.add(new Commit(shardId, position.term(), position.index(), 0));
+                    countDown();
+                }
+
+                @Override
+                public void onNotLeader() {
+                    countDown();
+                }
+            };
+        }
+
+        void countDown() {
+            if (--pendingCount == 0) {
+                onComplete.accept(commits);
+            }
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.lockstep.controller.feed;
+
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import java.util.List;
+
+/**
+ * What one node tells the controller in a heartbeat.
+ *
+ * @param sequence orders the statuses of one incarnation
+ * @param cutNumber the latest cut that the node's feed has published
+ */
+public record NodeStatus(
+        int nodeId,
+        long incarnation,
+        long sequence,
+        boolean caughtUp,
+        long cutNumber,
+        List<ReplicaProgress> replicas) {}

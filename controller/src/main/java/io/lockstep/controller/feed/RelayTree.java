@@ -1,0 +1,65 @@
+package io.lockstep.controller.feed;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.Address;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The tree over the live nodes, which each node derives from the metadata. Below the first level a node has two
+ * parents and takes each cut from whichever delivers it first, so one dead or slow relay delays nobody.
+ */
+public final class RelayTree {
+    static final int FIRST_LEVEL_SIZE = 24;
+
+    /** Each pair of relays shares this many children. */
+    static final int FAN_OUT = 16;
+
+    private final int leaderId;
+    private final List<Integer> nodeIds;
+
+    public RelayTree(ClusterMetadata metadata) {
+        leaderId = metadata.controller().leaderId();
+        nodeIds = metadata.nodes().values().stream()
+                .filter(node -> node.nodeId() != leaderId)
+                .sorted(Comparator.comparingInt(RelayTree::computeRank))
+                .map(ClusterNode::nodeId)
+                .toList();
+    }
+
+    /** Returns the nodes whose parent is the controller. */
+    public List<Integer> listFirstLevel() {
+        return ImmutableList.<Integer>builder()
+                .add(leaderId)
+                .addAll(Iterables.limit(nodeIds, FIRST_LEVEL_SIZE))
+                .build();
+    }
+
+    /** Returns the parents of {@code nodeId}, starting with the one that should carry its status. */
+    List<Address> listParents(int nodeId) {
+        int index = nodeIds.indexOf(nodeId);
+        if (index < FIRST_LEVEL_SIZE) {
+            return List.of(Service.CONTROLLER.addressOn(leaderId));
+        }
+        int parentIndex = (index - FIRST_LEVEL_SIZE) / (FAN_OUT / 2);
+        return List.of(
+                Service.CLUSTER_FEED.addressOn(nodeIds.get(parentIndex)),
+                Service.CLUSTER_FEED.addressOn(nodeIds.get(parentIndex ^ 1)));
+    }
+
+    /** Projectors come early because every view waits for them; nodes that are down come last, as leaves. */
+    private static int computeRank(ClusterNode node) {
+        if (!node.isLive()) {
+            return 3;
+        }
+        if (node.hasRole(Role.CONTROLLER)) {
+            return 0;
+        }
+        return node.hasRole(Role.PROJECTOR) ? 1 : 2;
+    }
+}

@@ -1,0 +1,90 @@
+package io.lockstep.controller.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Sets;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks how fresh each parent's information is, and so decides where a node sends its heartbeats. */
+final class Upstream {
+    /** Above the age that an idle cluster reaches: one heartbeat interval for each level of the tree. */
+    private static final long STALE_NANOS = MILLISECONDS.toNanos(1200);
+
+    private static final long SILENT_NANOS = MILLISECONDS.toNanos(500);
+    private static final long DISCONNECTED_NANOS = SECONDS.toNanos(3);
+
+    private final Endpoint endpoint;
+    private Map<Address, Parent> parents = new LinkedHashMap<>();
+    private long controllerContactNanos;
+
+    Upstream(Endpoint endpoint) {
+        this.endpoint = endpoint;
+        this.controllerContactNanos = endpoint.loop().nowNanos();
+    }
+
+    /** Returns whether the set of parents changed. */
+    boolean setParents(List<Address> addresses) {
+        Map<Address, Parent> previous = parents;
+        parents = new LinkedHashMap<>();
+        for (Address address : addresses) {
+            parents.put(address, previous.getOrDefault(address, new Parent(controllerContactNanos)));
+        }
+        for (Address address : Sets.difference(previous.keySet(), parents.keySet())) {
+            endpoint.send(address, new FeedMessage.Unsubscribe());
+        }
+        return !previous.keySet().equals(parents.keySet());
+    }
+
+    Set<Address> parentAddresses() {
+        return parents.keySet();
+    }
+
+    void recordUpdate(Address sender, long ageNanos) {
+        long nowNanos = endpoint.loop().nowNanos();
+        controllerContactNanos = Math.max(controllerContactNanos, nowNanos - ageNanos);
+        Parent parent = parents.get(sender);
+        if (parent != null) {
+            parent.lastUpdateNanos = nowNanos;
+            parent.controllerContactNanos = nowNanos - ageNanos;
+        }
+    }
+
+    /** Returns the first parent that responds and is itself in contact with the controller. */
+    @Nullable
+    Address findHealthyParent() {
+        long nowNanos = endpoint.loop().nowNanos();
+        for (Map.Entry<Address, Parent> entry : parents.entrySet()) {
+            Parent parent = entry.getValue();
+            if (nowNanos - parent.lastUpdateNanos < SILENT_NANOS
+                    && nowNanos - parent.controllerContactNanos < STALE_NANOS) {
+                return entry.getKey();
+            }
+        }
+        return null;
+    }
+
+    long getAgeNanos() {
+        return endpoint.loop().nowNanos() - controllerContactNanos;
+    }
+
+    boolean isConnected() {
+        return getAgeNanos() < DISCONNECTED_NANOS;
+    }
+
+    private static final class Parent {
+        long lastUpdateNanos;
+        long controllerContactNanos;
+
+        Parent(long initialContactNanos) {
+            lastUpdateNanos = initialContactNanos;
+            controllerContactNanos = initialContactNanos;
+        }
+    }
+}

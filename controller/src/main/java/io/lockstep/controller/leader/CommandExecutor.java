@@ -1,0 +1,126 @@
+package io.lockstep.controller.leader;
+
+import io.lockstep.controller.leader.dataflow.BuildCoordinator;
+import io.lockstep.controller.leader.dataflow.DataflowPlacer;
+import io.lockstep.controller.leader.dataflow.DataflowSpec;
+import io.lockstep.controller.state.CutChain;
+import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.state.LedgerRecord.AdvisoryLock;
+import io.lockstep.controller.state.LedgerRecord.Outcome;
+import io.lockstep.protocol.cluster.AuditRecord;
+import io.lockstep.protocol.cluster.ControllerCommand;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogChange;
+import java.util.UUID;
+
+/** Runs each {@link ControllerCommand} once, and records its outcome in the same log entry as its effects. */
+final class CommandExecutor {
+    private static final int MAX_AUDITS = 1000;
+    private static final int MAX_CUT_ADVANCE = 1024;
+
+    private final Draft draft;
+    private final CutChain committedCuts;
+    private final BuildCoordinator builds;
+    private final DataflowPlacer placer;
+    private final SessionResources sessions;
+
+    CommandExecutor(
+            Draft draft,
+            CutChain committedCuts,
+            BuildCoordinator builds,
+            DataflowPlacer placer,
+            SessionResources sessions) {
+        this.draft = draft;
+        this.committedCuts = committedCuts;
+        this.builds = builds;
+        this.placer = placer;
+        this.sessions = sessions;
+    }
+
+    void execute(int nodeId, UUID requestId, ControllerCommand command) {
+        if (draft.ledger().find(Outcome.class, requestId) != null
+                || draft.ledger().find(LedgerRecord.Build.class, requestId) != null) {
+            return;
+        }
+        try {
+            switch (command) {
+                case ControllerCommand.ChangeCatalog(CatalogChange change) -> builds.startChange(requestId, change);
+                case ControllerCommand.Rebuild(int relationId) -> builds.startRelationRebuild(requestId, relationId);
+                default -> draft.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
+            }
+        } catch (SqlException e) {
+            draft.recordOutcome(new Outcome(requestId, 0, e.error(), null));
+        }
+    }
+
+    private long computeValue(int nodeId, ControllerCommand command) {
+        return switch (command) {
+            case ControllerCommand.AllocateSequenceRange(int sequenceId, long minimum, int count) ->
+                draft.allocateRange(
+                        draft.metadata().catalog().getSequence(sequenceId).id(), minimum, count);
+            case ControllerCommand.TryLock(long sessionId, String key, boolean shared) ->
+                sessions.tryLock(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared)) ? 1 : 0;
+            case ControllerCommand.OpenChangeFeed(long sessionId, int relationId, long startCut) ->
+                sessions.openChangeFeed(
+                        sessions.identifySession(nodeId, sessionId), () -> startChangeFeed(relationId, startCut));
+            default -> {
+                applyEffect(nodeId, command);
+                yield 0;
+            }
+        };
+    }
+
+    private void applyEffect(int nodeId, ControllerCommand command) {
+        switch (command) {
+            case ControllerCommand.Cancel(UUID requestId) -> builds.cancel(requestId);
+            case ControllerCommand.AlterSystem(String name, String value) ->
+                SystemAlteration.apply(draft.metadata(), name, value);
+            case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
+                draft.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
+            case ControllerCommand.ReleaseSession(long sessionId) ->
+                sessions.release(sessions.identifySession(nodeId, sessionId)::equals);
+            case ControllerCommand.RecordAudit(AuditRecord audit) -> {
+                draft.put(new LedgerRecord.Audit(audit));
+                draft.ledger().listExcess(LedgerRecord.Audit.class, MAX_AUDITS).forEach(draft::remove);
+            }
+            case ControllerCommand.AdvanceToCut(long cutNumber) -> advanceToCut(cutNumber);
+            default ->
+                throw new IllegalArgumentException(
+                        "unexpected command " + command.getClass().getName());
+        }
+    }
+
+    private long startChangeFeed(int relationId, long startCutNumber) {
+        Cut startCut = startCutNumber < 0 ? draft.latestCut() : committedCuts.findCut(startCutNumber);
+        long retainedNumber = draft.metadata().current().retainedCut().number();
+        if (startCut == null || startCut.number() < retainedNumber) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "cut %d is outside the retained cuts %d to %d"
+                            .formatted(
+                                    startCutNumber,
+                                    retainedNumber,
+                                    draft.latestCut().number()));
+        }
+        return placer.startDataflow(
+                DataflowSpec.createChangeFeed(draft.metadata().catalog(), relationId), startCut);
+    }
+
+    private void advanceToCut(long cutNumber) {
+        if (cutNumber > draft.latestCut().number() + MAX_CUT_ADVANCE) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "cut %d is more than %d after the latest cut %d"
+                            .formatted(
+                                    cutNumber,
+                                    MAX_CUT_ADVANCE,
+                                    draft.latestCut().number()));
+        }
+        while (draft.latestCut().number() < cutNumber) {
+            draft.requireCut();
+            draft.flush();
+        }
+    }
+}

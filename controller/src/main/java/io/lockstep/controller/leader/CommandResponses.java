@@ -1,0 +1,70 @@
+package io.lockstep.controller.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.controller.state.LedgerRecord.Outcome;
+import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the response to a command until its outcome is committed and, for a schema change, effective everywhere. */
+final class CommandResponses {
+    /** Below the client's attempt timeout, so that it can tell a long build from an unreachable controller. */
+    private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(400);
+
+    private record Waiter(UUID requestId, Consumer<Message> responder, long deadlineNanos) {}
+
+    private final List<Waiter> waiters = new ArrayList<>();
+    private final Draft draft;
+    private final NodeTracker nodes;
+
+    CommandResponses(Draft draft, NodeTracker nodes) {
+        this.draft = draft;
+        this.nodes = nodes;
+    }
+
+    void addWaiter(UUID requestId, Consumer<Message> responder) {
+        waiters.add(new Waiter(requestId, responder, draft.loop().nowNanos() + MAX_HOLD_NANOS));
+    }
+
+    void sendReadyResponses() {
+        waiters.removeIf(this::tryRespond);
+    }
+
+    private boolean tryRespond(Waiter waiter) {
+        Outcome outcome = draft.ledger().find(Outcome.class, waiter.requestId());
+        Message response = outcome == null ? null : findResponse(outcome);
+        if (response != null) {
+            draft.runAfterCommit(() -> waiter.responder().accept(response));
+            return true;
+        }
+        if (draft.loop().nowNanos() > waiter.deadlineNanos()) {
+            waiter.responder()
+                    .accept(
+                            outcome == null
+                                    ? ControllerMessage.BUILD_RUNNING
+                                    : new ControllerMessage.RetryLater(
+                                            "every shard and live node to adopt the schema change"));
+            return true;
+        }
+        return false;
+    }
+
+    private @Nullable Message findResponse(Outcome outcome) {
+        if (outcome.error() != null) {
+            return new ControllerMessage.Failed(outcome.error());
+        }
+        if (outcome.shardCatalogVersion() == null) {
+            return new ControllerMessage.Completed(outcome.value());
+        }
+        boolean effective = draft.haveAllShardsReached(outcome.shardCatalogVersion())
+                && nodes.haveLiveNodesReached(outcome.value());
+        return effective
+                ? new ControllerMessage.Completed(Math.max(outcome.value(), draft.requireCoveringCut()))
+                : null;
+    }
+}

@@ -1,0 +1,170 @@
+package io.lockstep.controller.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.feed.FeedPublisher;
+import io.lockstep.controller.feed.RelayTree;
+import io.lockstep.controller.leader.dataflow.BuildCoordinator;
+import io.lockstep.controller.leader.dataflow.DataflowHealth;
+import io.lockstep.controller.leader.dataflow.DataflowPlacer;
+import io.lockstep.controller.leader.dataflow.DataflowSupervisor;
+import io.lockstep.controller.leader.dataflow.RetentionPolicy;
+import io.lockstep.controller.state.ControllerEntry;
+import io.lockstep.controller.state.ControllerState;
+import io.lockstep.controller.state.MetadataDelta;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ControllerCommand;
+import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One leadership of the controller: it dispatches requests and runs the periodic work. */
+public final class ControllerLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+    private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+    private final Map<Integer, FeedMessage.Join> pendingJoins = new TreeMap<>();
+    private final Endpoint endpoint;
+    private final ControllerState committed;
+    private final Draft draft;
+    private final FeedPublisher publisher;
+    private final NodeTracker nodes;
+    private final GroupTracker groups;
+    private final SessionResources sessions;
+    private final BuildCoordinator builds;
+    private final DataflowSupervisor supervisor;
+    private final RetentionPolicy retention;
+    private final CommandExecutor commands;
+    private final CommandResponses responses;
+    private final FreshCutRounds freshCuts;
+    private final StatusQueries queries;
+
+    /** Takes over {@code committed}, which includes the whole log. {@code log} proposes an entry. */
+    public ControllerLeader(RpcEndpoint rpc, ControllerState committed, Consumer<ControllerEntry> log) {
+        this.committed = committed;
+        endpoint = rpc.endpoint();
+        draft = new Draft(endpoint.loop(), committed, log);
+        publisher = new FeedPublisher(
+                endpoint, committed.metadata(), committed.cuts().latestCut(), committed.cuts()::findCut);
+        nodes = new NodeTracker(draft.metadata());
+        groups = new GroupTracker(draft.metadata(), nodes);
+        sessions = new SessionResources(draft, nodes);
+        DataflowHealth health = new DataflowHealth(nodes);
+        DataflowPlacer placer = new DataflowPlacer(draft, health);
+        builds = new BuildCoordinator(draft, placer, health);
+        supervisor = new DataflowSupervisor(draft, builds, placer, health);
+        retention = new RetentionPolicy(draft, committed.cuts(), nodes);
+        commands = new CommandExecutor(draft, committed.cuts(), builds, placer, sessions);
+        responses = new CommandResponses(draft, nodes);
+        freshCuts = new FreshCutRounds(rpc, draft);
+        queries = new StatusQueries(committed, nodes);
+        announceLeadership();
+        draft.schedule(TICK_NANOS, this::tick);
+        draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    }
+
+    public void onRequest(Address sender, Message request, Consumer<Message> responder) {
+        switch (request) {
+            case FeedMessage.GroupReport report -> onGroupReport(sender.nodeId(), report);
+            case FeedMessage.Heartbeat heartbeat -> {
+                heartbeat.statuses().forEach(nodes::recordStatus);
+                publisher.answerHeartbeat(sender.nodeId(), heartbeat, 0);
+                advanceCommands();
+            }
+            case FeedMessage.Unsubscribe _ -> publisher.unsubscribe(sender.nodeId());
+            case FeedMessage.Join join -> pendingJoins.put(sender.nodeId(), join);
+            case ControllerMessage.Execute(UUID requestId, ControllerCommand command) -> {
+                commands.execute(sender.nodeId(), requestId, command);
+                responses.addWaiter(requestId, responder);
+                advanceCommands();
+            }
+            case ControllerMessage.FetchFreshCut _ -> freshCuts.addRequest(responder);
+            case ControllerMessage.FetchCuts(long firstNumber, int maxCount) ->
+                responder.accept(queries.fetchCuts(firstNumber, maxCount));
+            case ControllerMessage.FetchStatus _ -> responder.accept(queries.fetchStatus());
+            default ->
+                LOG.warn("Ignoring unexpected {} from {}", request.getClass().getName(), sender);
+        }
+    }
+
+    /** Handles the commit of this leader's oldest uncommitted proposal, after it was applied. */
+    public void onCommitted(ControllerEntry.Update update) {
+        List<MetadataDelta> deltas = update.delta() == null ? List.of() : List.of(update.delta());
+        publisher.publish(committed.metadata(), deltas, committed.cuts().latestCut(), 0);
+        draft.onEntryCommitted();
+    }
+
+    public void close() {
+        draft.close();
+    }
+
+    /** Pushes the new leader hint down the tree, so that no node has to time out first. */
+    private void announceLeadership() {
+        LOG.info("Leading the controller from cut {}", draft.latestCut().number());
+        draft.metadata()
+                .putGroup(committed
+                        .metadata()
+                        .controller()
+                        .withLeader(endpoint.address().nodeId()));
+        new RelayTree(draft.metadata().current()).listFirstLevel().forEach(publisher::subscribe);
+    }
+
+    private void onGroupReport(int nodeId, FeedMessage.GroupReport report) {
+        if (report.clusterId() == committed.metadata().clusterId()) {
+            draft.recordCommits(report.commits());
+            report.ledGroups().forEach(leadership -> groups.recordLeadership(nodeId, leadership));
+            responses.sendReadyResponses();
+        }
+    }
+
+    private void advanceCommands() {
+        builds.advanceBuilds();
+        responses.sendReadyResponses();
+    }
+
+    /** Joins and liveness changes are batched here, because every node processes every metadata version. */
+    private void tick() {
+        pendingJoins.values().forEach(this::admitNode);
+        pendingJoins.clear();
+        nodes.updateLiveness(TICK_NANOS);
+        advanceCommands();
+        draft.schedule(TICK_NANOS, this::tick);
+    }
+
+    private void runMaintenance() {
+        groups.updatePlacement();
+        sessions.releaseOrphans();
+        supervisor.superviseDataflows();
+        retention.advanceRetainedCut();
+        draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    }
+
+    private void admitNode(FeedMessage.Join join) {
+        int nodeId = join.descriptor().nodeId();
+        long clusterId = committed.metadata().clusterId();
+        if (join.clusterId() != 0 && join.clusterId() != clusterId) {
+            String reason = "the data directory belongs to cluster %x, but the seeds belong to cluster %x"
+                    .formatted(join.clusterId(), clusterId);
+            endpoint.send(
+                    Service.CLUSTER_FEED.addressOn(nodeId), new FeedMessage.JoinRefused(join.incarnation(), reason));
+        } else if (nodes.register(join)) {
+            draft.runAfterCommit(() -> publisher.sendCompleteState(nodeId));
+        } else {
+            LOG.warn(
+                    "{} cannot join as node {}: a live node has that id",
+                    join.descriptor().peerAddress(),
+                    nodeId);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package io.lockstep.controller.leader;
+
+import com.google.common.math.LongMath;
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.state.ControllerEntry;
+import io.lockstep.controller.state.ControllerState;
+import io.lockstep.controller.state.Ledger;
+import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.state.MetadataDelta;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The state as it will be once the leader's proposals commit. All changes of one loop iteration become one atomic log
+ * entry. Nothing read from here may leave the node before {@link #runAfterCommit} allows it.
+ */
+public final class Draft {
+    private static final int MAX_OUTCOMES = 16_384;
+
+    /** On a slow disk, further cuts would only queue behind these and then arrive together. */
+    private static final int MAX_UNCOMMITTED_ENTRIES = 2;
+
+    private final EventLoop loop;
+    private final Consumer<ControllerEntry> log;
+    private final Ledger ledger;
+    private final CutMaker cuts;
+    private final MetadataEditor metadata;
+    private final Deque<List<Runnable>> callbacksByUncommittedEntry = new ArrayDeque<>();
+    private final List<Ledger.Change> ledgerChanges = new ArrayList<>();
+    private final List<Runnable> callbacks = new ArrayList<>();
+    private boolean cutRequired;
+    private boolean flushScheduled;
+    private boolean cutTimerScheduled;
+    private boolean closed;
+
+    Draft(EventLoop loop, ControllerState committed, Consumer<ControllerEntry> log) {
+        this.loop = loop;
+        this.log = log;
+        this.ledger = new Ledger(committed.ledger().listAll());
+        this.cuts = new CutMaker(loop, committed.cuts().latestCut());
+        this.metadata = new MetadataEditor(committed.metadata(), this::scheduleFlush);
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    public MetadataEditor metadata() {
+        return metadata;
+    }
+
+    /** Returns the ledger for reading; {@link #put} and {@link #remove} change it. */
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    public Cut latestCut() {
+        return cuts.latestCut();
+    }
+
+    public void put(LedgerRecord value) {
+        changeLedger(new Ledger.Change(value, false));
+    }
+
+    public void remove(LedgerRecord value) {
+        changeLedger(new Ledger.Change(value, true));
+    }
+
+    public void recordOutcome(LedgerRecord.Outcome outcome) {
+        put(outcome);
+        ledger.listExcess(LedgerRecord.Outcome.class, MAX_OUTCOMES).forEach(this::remove);
+    }
+
+    /** Reserves {@code count} values of a counter, none below {@code minimum}, and returns the first. */
+    public long allocateRange(int counterId, long minimum, int count) {
+        LedgerRecord.Counter counter = ledger.find(LedgerRecord.Counter.class, counterId);
+        long first = Math.max(minimum, counter == null ? 0 : counter.nextValue());
+        put(new LedgerRecord.Counter(counterId, LongMath.saturatedAdd(first, count)));
+        return first;
+    }
+
+    /** Makes a cut in the same entry as the current changes, and returns its number. */
+    public long requireCut() {
+        cutRequired = true;
+        scheduleFlush();
+        return latestCut().number() + 1;
+    }
+
+    /** Returns the number of a cut that covers all reported positions once the current changes commit. */
+    long requireCoveringCut() {
+        return cuts.hasUncoveredCommits() ? requireCut() : latestCut().number();
+    }
+
+    void recordCommits(List<FeedMessage.Commit> commits) {
+        commits.forEach(cuts::recordCommit);
+        scheduleCut();
+    }
+
+    boolean haveAllShardsReached(long catalogVersion) {
+        return cuts.haveAllShardsReached(catalogVersion);
+    }
+
+    /** Runs {@code callback} once everything drafted so far is committed, or never if leadership is lost first. */
+    void runAfterCommit(Runnable callback) {
+        callbacks.add(callback);
+        scheduleFlush();
+    }
+
+    /** Runs {@code task} after {@code delayNanos}, unless leadership is lost first. */
+    void schedule(long delayNanos, Runnable task) {
+        loop.schedule(delayNanos, () -> {
+            if (!closed) {
+                task.run();
+            }
+        });
+    }
+
+    void onEntryCommitted() {
+        callbacksByUncommittedEntry.removeFirst().forEach(Runnable::run);
+        scheduleCut();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    /** Proposes the current changes now. */
+    void flush() {
+        flushScheduled = false;
+        if (closed) {
+            return;
+        }
+        MetadataDelta delta = metadata.takeDelta();
+        if (delta != null || cutRequired || !ledgerChanges.isEmpty()) {
+            byte[] encodedCut = cutRequired ? cuts.makeCut(metadata.current()) : new byte[0];
+            log.accept(new ControllerEntry.Update(delta, List.copyOf(ledgerChanges), encodedCut));
+            callbacksByUncommittedEntry.add(new ArrayList<>());
+            ledgerChanges.clear();
+            cutRequired = false;
+        }
+        List<Runnable> flushed = List.copyOf(callbacks);
+        callbacks.clear();
+        if (callbacksByUncommittedEntry.isEmpty()) {
+            flushed.forEach(Runnable::run);
+        } else {
+            callbacksByUncommittedEntry.getLast().addAll(flushed);
+        }
+    }
+
+    private void changeLedger(Ledger.Change change) {
+        ledger.apply(change);
+        ledgerChanges.add(change);
+        scheduleFlush();
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            loop.executeAfterEvents(this::flush);
+        }
+    }
+
+    private void scheduleCut() {
+        if (cutTimerScheduled
+                || !cuts.hasUncoveredCommits()
+                || callbacksByUncommittedEntry.size() >= MAX_UNCOMMITTED_ENTRIES) {
+            return;
+        }
+        long delayNanos = cuts.computeDelayNanos();
+        if (delayNanos <= 0) {
+            requireCut();
+            return;
+        }
+        cutTimerScheduled = true;
+        schedule(delayNanos, () -> {
+            cutTimerScheduled = false;
+            scheduleCut();
+        });
+    }
+}

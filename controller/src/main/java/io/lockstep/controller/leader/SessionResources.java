@@ -1,0 +1,87 @@
+package io.lockstep.controller.leader;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.controller.state.LedgerRecord.AdvisoryLock;
+import io.lockstep.controller.state.LedgerRecord.ChangeFeed;
+import io.lockstep.controller.state.LedgerRecord.Session;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/** The advisory locks and change feeds that client sessions own, and their release when a gateway disappears. */
+final class SessionResources {
+    private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(30);
+    private static final int MAX_LOCKS = 10_000;
+    private static final int MAX_CHANGE_FEEDS = 64;
+
+    private final Draft draft;
+    private final NodeTracker nodes;
+
+    SessionResources(Draft draft, NodeTracker nodes) {
+        this.draft = draft;
+        this.nodes = nodes;
+    }
+
+    Session identifySession(int nodeId, long sessionId) {
+        ClusterNode node = draft.metadata().findNode(nodeId);
+        if (node == null) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "node " + nodeId + " is not a member of the cluster");
+        }
+        return new Session(nodeId, node.incarnation(), sessionId);
+    }
+
+    boolean tryLock(AdvisoryLock requested) {
+        List<AdvisoryLock> locks = draft.ledger().list(AdvisoryLock.class);
+        for (AdvisoryLock held : locks) {
+            if (held.name().equals(requested.name())
+                    && !held.owner().equals(requested.owner())
+                    && !(held.shared() && requested.shared())) {
+                return false;
+            }
+        }
+        checkLimit(locks.size(), MAX_LOCKS, "advisory locks");
+        draft.put(requested);
+        return true;
+    }
+
+    long openChangeFeed(Session owner, LongSupplier dataflowStarter) {
+        checkLimit(draft.ledger().list(ChangeFeed.class).size(), MAX_CHANGE_FEEDS, "change feeds");
+        long dataflowId = dataflowStarter.getAsLong();
+        draft.put(new ChangeFeed(dataflowId, owner));
+        return dataflowId;
+    }
+
+    void release(Predicate<Session> isReleased) {
+        for (AdvisoryLock lock : draft.ledger().list(AdvisoryLock.class)) {
+            if (isReleased.test(lock.owner())) {
+                draft.remove(lock);
+            }
+        }
+        for (ChangeFeed feed : draft.ledger().list(ChangeFeed.class)) {
+            if (isReleased.test(feed.owner())) {
+                draft.remove(feed);
+                draft.metadata().removeDataflow(feed.key());
+            }
+        }
+    }
+
+    void releaseOrphans() {
+        release(owner -> {
+            ClusterNode node = draft.metadata().findNode(owner.nodeId());
+            return node == null
+                    || node.incarnation() != owner.incarnation()
+                    || nodes.getSilenceNanos(owner.nodeId()) > OWNER_TIMEOUT_NANOS;
+        });
+    }
+
+    private static void checkLimit(int count, int limit, String resource) {
+        if (count >= limit) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_RESOURCES, "the cluster has reached its limit of " + limit + " " + resource);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.lockstep.controller.leader;
+
+import com.google.common.primitives.Ints;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.Set;
+
+/** Executes {@code ALTER SYSTEM SET}. It changes only the goal; the placement follows in the background. */
+final class SystemAlteration {
+    private SystemAlteration() {}
+
+    static void apply(MetadataEditor metadata, String name, String text) {
+        Integer value = Ints.tryParse(text.strip());
+        if (value == null) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "%s requires an integer, but is \"%s\"".formatted(name, text));
+        }
+        switch (name) {
+            case "drain_node" -> drainNode(metadata, getNode(metadata, value));
+            case "resume_node" -> metadata.putNode(getNode(metadata, value).withDraining(false));
+            case "remove_node" -> removeNode(metadata, getNode(metadata, value));
+            default -> metadata.setSettings(metadata.current().settings().withSetting(name, value));
+        }
+    }
+
+    private static void drainNode(MetadataEditor metadata, ClusterNode node) {
+        ClusterMetadata current = metadata.current();
+        for (Role role : current.listHostedRoles(node.nodeId())) {
+            int requiredCount = switch (role) {
+                case CONTROLLER -> current.controller().targetVoters().size();
+                case SHARD -> current.settings().replicationFactor();
+                default -> 1;
+            };
+            long remainingCount = current.nodes().values().stream()
+                    .filter(other -> other.nodeId() != node.nodeId()
+                            && other.hasRole(role)
+                            && other.isLive()
+                            && !other.draining())
+                    .count();
+            if (remainingCount < requiredCount) {
+                throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "cannot drain node %d: role %s needs %d live nodes, but %d would remain"
+                                        .formatted(node.nodeId(), role, requiredCount, remainingCount))
+                        .withHint("Add a node with that role first.");
+            }
+        }
+        metadata.putNode(node.withDraining(true));
+    }
+
+    private static void removeNode(MetadataEditor metadata, ClusterNode node) {
+        Set<Role> hostedRoles = metadata.current().listHostedRoles(node.nodeId());
+        if (!hostedRoles.isEmpty()) {
+            throw new SqlException(
+                            SqlState.OBJECT_IN_USE,
+                            "node %d still hosts replicas of %s".formatted(node.nodeId(), hostedRoles))
+                    .withHint("Run ALTER SYSTEM SET drain_node = " + node.nodeId() + " and wait for them to move.");
+        }
+        if (node.isLive()) {
+            throw new SqlException(SqlState.OBJECT_IN_USE, "node " + node.nodeId() + " is still running")
+                    .withHint("Stop its process first, or it would register again.");
+        }
+        metadata.removeNode(node.nodeId());
+    }
+
+    private static ClusterNode getNode(MetadataEditor metadata, int nodeId) {
+        ClusterNode node = metadata.findNode(nodeId);
+        if (node == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "node " + nodeId + " does not exist");
+        }
+        return node;
+    }
+}

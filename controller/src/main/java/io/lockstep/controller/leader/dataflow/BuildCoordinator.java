@@ -1,0 +1,215 @@
+package io.lockstep.controller.leader.dataflow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Lists;
+import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.MetadataEditor;
+import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.state.LedgerRecord.Build;
+import io.lockstep.controller.state.LedgerRecord.Outcome;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs schema changes and rebuilds. A build starts hidden dataflows for whatever its future catalog requires and no
+ * active dataflow computes. When they have caught up, one log entry publishes the catalog, activates them and retires
+ * their predecessors at one cut. Builds run concurrently: each is planned again whenever the catalog changes.
+ */
+public final class BuildCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(BuildCoordinator.class);
+    private static final int MAX_BUILDS = 256;
+    private static final int MAX_RESTARTS = 8;
+
+    /** How long a build waits for slow replicas once every partition is readable. */
+    private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    private final Map<UUID, Long> plannedCatalogVersions = new HashMap<>();
+    private final Draft draft;
+    private final MetadataEditor metadata;
+    private final DataflowPlacer placer;
+    private final DataflowHealth health;
+    private final ConditionTimer readableTimer;
+
+    public BuildCoordinator(Draft draft, DataflowPlacer placer, DataflowHealth health) {
+        this.draft = draft;
+        this.metadata = draft.metadata();
+        this.placer = placer;
+        this.health = health;
+        this.readableTimer = new ConditionTimer(draft);
+    }
+
+    public void startChange(UUID requestId, CatalogChange change) {
+        checkBuildLimit();
+        Catalog catalog = metadata.catalog();
+        int idCount = catalog.apply(change).nextId() - catalog.nextId();
+        metadata.setCatalog(catalog.reserveIds(idCount));
+        advanceBuild(new Build(requestId, change, catalog.nextId(), List.of(), List.of(), 0));
+    }
+
+    public void startRelationRebuild(UUID requestId, int relationId) {
+        checkBuildLimit();
+        if (metadata.catalog().findRelation(relationId) == null) {
+            throw new SqlException(SqlState.UNDEFINED_TABLE, "relation with OID " + relationId + " does not exist");
+        }
+        List<Integer> indexIds = metadata.listDataflows(Dataflow.State.ACTIVE).stream()
+                .filter(dataflow -> dataflow.definition().relationId() == relationId)
+                .map(Dataflow::indexId)
+                .toList();
+        advanceBuild(new Build(requestId, null, 0, indexIds, List.of(), 0));
+    }
+
+    /** Cancels a request that has no outcome yet, even one that has not arrived. */
+    public void cancel(UUID requestId) {
+        if (draft.ledger().find(Outcome.class, requestId) == null) {
+            abort(requestId, new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+        }
+    }
+
+    public void advanceBuilds() {
+        draft.ledger().list(Build.class).forEach(this::advanceBuild);
+    }
+
+    void startIndexRebuild(int indexId) {
+        UUID requestId =
+                new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
+        advanceBuild(new Build(requestId, null, 0, List.of(indexId), List.of(), 0));
+    }
+
+    /** Replaces a hidden dataflow that cannot continue by one that starts at the latest cut. */
+    void restartDataflow(Build build, long dataflowId, String reason) {
+        LOG.warn("Build of dataflow {} failed after {} restarts: {}", dataflowId, build.restartCount(), reason);
+        if (build.restartCount() >= MAX_RESTARTS) {
+            abort(
+                    build.key(),
+                    new SqlError(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "the build failed after " + MAX_RESTARTS + " restarts: " + reason));
+            return;
+        }
+        metadata.removeDataflow(dataflowId);
+        List<Long> remainingIds =
+                build.dataflowIds().stream().filter(id -> id != dataflowId).toList();
+        draft.put(build.withDataflows(remainingIds, build.restartCount() + 1));
+        plannedCatalogVersions.remove(build.key());
+    }
+
+    private void checkBuildLimit() {
+        if (draft.ledger().list(Build.class).size() >= MAX_BUILDS) {
+            throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, MAX_BUILDS + " builds are already running");
+        }
+    }
+
+    private void advanceBuild(Build build) {
+        try {
+            long catalogVersion = metadata.catalog().version();
+            boolean isPlanned = Objects.equals(plannedCatalogVersions.put(build.key(), catalogVersion), catalogVersion);
+            Build planned = isPlanned ? build : planDataflows(build);
+            if (planned.dataflowIds().stream().filter(this::isReady).count()
+                    == planned.dataflowIds().size()) {
+                activate(planned);
+            } else if (!planned.dataflowIds().equals(build.dataflowIds())) {
+                draft.put(planned);
+            }
+        } catch (SqlException e) {
+            abort(build.key(), e.error());
+        }
+    }
+
+    private Build planDataflows(Build build) {
+        List<Dataflow> active = metadata.listDataflows(Dataflow.State.ACTIVE);
+        List<Long> dataflowIds = new ArrayList<>();
+        for (DataflowSpec spec : DataflowSpec.listRequired(computeNextCatalog(build))) {
+            if (build.rebuiltIndexIds().contains(spec.indexId())
+                    || active.stream().noneMatch(spec::isComputedBy)) {
+                dataflowIds.add(build.dataflowIds().stream()
+                        .filter(id -> spec.isComputedBy(metadata.getDataflow(id)))
+                        .findFirst()
+                        .orElseGet(() -> placer.startDataflow(spec, draft.latestCut())));
+            }
+        }
+        build.dataflowIds().stream().filter(id -> !dataflowIds.contains(id)).forEach(metadata::removeDataflow);
+        return build.withDataflows(dataflowIds, build.restartCount());
+    }
+
+    /** Applies the change with its reserved ids, so that its objects keep them however often it is planned. */
+    private Catalog computeNextCatalog(Build build) {
+        Catalog catalog = metadata.catalog();
+        if (build.change() == null) {
+            return catalog.withVersion(catalog.version() + 1);
+        }
+        Catalog changed =
+                catalog.reserveIds(build.firstObjectId() - catalog.nextId()).apply(build.change());
+        return changed.reserveIds(Math.max(0, catalog.nextId() - changed.nextId()));
+    }
+
+    private boolean isReady(long dataflowId) {
+        Dataflow dataflow = metadata.getDataflow(dataflowId);
+        if (health.assessViews(dataflow, DataflowHealth.CAUGHT_UP_LAG_CUTS).stream()
+                .allMatch(DataflowHealth.Partition::isCaughtUp)) {
+            return true;
+        }
+        boolean readable = health.assessViews(dataflow, DataflowHealth.TOLERATED_LAG_CUTS).stream()
+                .allMatch(partition -> partition.caughtUpCount() > 0);
+        return readableTimer.hasHeld(dataflowId, readable, STRAGGLER_TIMEOUT_NANOS);
+    }
+
+    private void activate(Build build) {
+        Catalog previous = metadata.catalog();
+        Catalog catalog = computeNextCatalog(build);
+        Set<Integer> keptIndexIds =
+                new HashSet<>(Lists.transform(DataflowSpec.listRequired(catalog), DataflowSpec::indexId));
+        List<Dataflow> predecessors = metadata.listDataflows(Dataflow.State.ACTIVE);
+        long cutNumber = draft.requireCut();
+        for (long dataflowId : build.dataflowIds()) {
+            Dataflow dataflow = metadata.getDataflow(dataflowId);
+            LOG.info(
+                    "Activating dataflow {} of {} at cut {}",
+                    dataflowId,
+                    dataflow.definition().relationName(),
+                    cutNumber);
+            keptIndexIds.remove(dataflow.indexId());
+            metadata.putDataflow(dataflow.activateAt(cutNumber));
+        }
+        predecessors.stream()
+                .filter(dataflow -> !keptIndexIds.contains(dataflow.indexId()))
+                .forEach(dataflow -> metadata.putDataflow(dataflow.retireAt(cutNumber)));
+        previous.sequences().stream()
+                .filter(sequence -> catalog.findSequence(sequence.id()) == null)
+                .forEach(sequence -> draft.remove(new LedgerRecord.Counter(sequence.id(), 0)));
+        metadata.setCatalog(catalog);
+        long shardCatalogVersion = catalog.tables().equals(previous.tables()) ? 0 : catalog.version();
+        finish(new Outcome(build.key(), cutNumber, null, shardCatalogVersion));
+    }
+
+    private void abort(UUID requestId, SqlError error) {
+        Build build = draft.ledger().find(Build.class, requestId);
+        if (build != null) {
+            build.dataflowIds().forEach(metadata::removeDataflow);
+        }
+        finish(new Outcome(requestId, 0, error, null));
+    }
+
+    private void finish(Outcome outcome) {
+        Build build = draft.ledger().find(Build.class, outcome.key());
+        if (build != null) {
+            draft.remove(build);
+        }
+        plannedCatalogVersions.remove(outcome.key());
+        draft.recordOutcome(outcome);
+    }
+}

@@ -1,0 +1,29 @@
+package io.lockstep.controller.leader.dataflow;
+
+import io.lockstep.controller.leader.Draft;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Measures, for each dataflow, how long a polled condition has held without interruption. */
+final class ConditionTimer {
+    private final Map<Long, Long> startNanosByDataflowId = new HashMap<>();
+    private final Draft draft;
+
+    ConditionTimer(Draft draft) {
+        this.draft = draft;
+    }
+
+    boolean hasHeld(long dataflowId, boolean condition, long durationNanos) {
+        if (!condition) {
+            startNanosByDataflowId.remove(dataflowId);
+            return false;
+        }
+        if (!startNanosByDataflowId.containsKey(dataflowId)) {
+            startNanosByDataflowId
+                    .keySet()
+                    .retainAll(draft.metadata().current().dataflows().keySet());
+        }
+        long nowNanos = draft.loop().nowNanos();
+        return nowNanos - startNanosByDataflowId.computeIfAbsent(dataflowId, _ -> nowNanos) >= durationNanos;
+    }
+}

@@ -1,0 +1,80 @@
+package io.lockstep.controller.leader.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Interprets the progress that the replicas of a dataflow report. */
+public final class DataflowHealth {
+    static final List<Role> ROLES = List.of(Role.PROJECTOR, Role.VIEW);
+
+    /** A replica within this many cuts of its node's latest cut delays reads by about 100 ms at most. */
+    static final int CAUGHT_UP_LAG_CUTS = 20;
+
+    /** The lag that is accepted when waiting has not brought a replica closer. */
+    static final int TOLERATED_LAG_CUTS = 200;
+
+    private final NodeTracker nodes;
+
+    public DataflowHealth(NodeTracker nodes) {
+        this.nodes = nodes;
+    }
+
+    /** The live replicas of one partition. A replica that has not reported yet is counted only in {@code liveCount}. */
+    record Partition(int liveCount, int initializedCount, int caughtUpCount, List<String> failures) {
+        boolean isCaughtUp() {
+            return caughtUpCount > 0 && caughtUpCount + failures.size() == liveCount;
+        }
+
+        boolean hasFailed() {
+            return !failures.isEmpty() && failures.size() == liveCount;
+        }
+    }
+
+    List<Partition> assessViews(Dataflow dataflow, int maxLagCuts) {
+        return assessRole(dataflow, Role.VIEW, maxLagCuts);
+    }
+
+    /** Returns the projector partitions, then the view partitions. */
+    List<Partition> assessAll(Dataflow dataflow) {
+        List<Partition> partitions = new ArrayList<>(assessRole(dataflow, Role.PROJECTOR, TOLERATED_LAG_CUTS));
+        if (!dataflow.definition().isChangeFeed()) {
+            partitions.addAll(assessViews(dataflow, TOLERATED_LAG_CUTS));
+        }
+        return partitions;
+    }
+
+    Partition assessReplicas(long dataflowId, Role role, int partition, List<Integer> nodeIds, int maxLagCuts) {
+        int liveCount = 0;
+        int initializedCount = 0;
+        int caughtUpCount = 0;
+        List<String> failures = new ArrayList<>();
+        for (int nodeId : Iterables.filter(nodeIds, nodes::isLive)) {
+            liveCount++;
+            ReplicaProgress progress = nodes.findProgress(nodeId, dataflowId, role, partition);
+            if (progress != null && progress.failure() != null) {
+                failures.add("%s partition %d on node %d: %s".formatted(role, partition, nodeId, progress.failure()));
+            } else if (progress != null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
+                initializedCount++;
+                long lagCuts = requireNonNull(nodes.findStatus(nodeId)).cutNumber() - progress.appliedCut();
+                caughtUpCount += lagCuts <= maxLagCuts ? 1 : 0;
+            }
+        }
+        return new Partition(liveCount, initializedCount, caughtUpCount, failures);
+    }
+
+    private List<Partition> assessRole(Dataflow dataflow, Role role, int maxLagCuts) {
+        List<List<Integer>> nodeIds = dataflow.getNodeIds(role);
+        return IntStream.range(0, nodeIds.size())
+                .mapToObj(
+                        partition -> assessReplicas(dataflow.id(), role, partition, nodeIds.get(partition), maxLagCuts))
+                .toList();
+    }
+}

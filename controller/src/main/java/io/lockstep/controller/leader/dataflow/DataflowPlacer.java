@@ -1,0 +1,111 @@
+package io.lockstep.controller.leader.dataflow;
+
+import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.placement.LayoutPlanner;
+import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Places new dataflows on the target layout, and moves running ones to it without losing redundancy. */
+public final class DataflowPlacer {
+    private final Draft draft;
+    private final DataflowHealth health;
+    private @Nullable LayoutInputs plannedInputs;
+
+    private record LayoutInputs(
+            ClusterSettings settings, Map<Integer, ClusterNode> nodes, List<LedgerRecord.Layout> layouts) {}
+
+    public DataflowPlacer(Draft draft, DataflowHealth health) {
+        this.draft = draft;
+        this.health = health;
+    }
+
+    /** Adds a hidden dataflow and returns its id. Throws 57P03, and changes nothing, if a role has no live node. */
+    public long startDataflow(DataflowSpec spec, Cut startCut) {
+        updateLayouts();
+        List<List<Integer>> projectors = getLiveLayout(Role.PROJECTOR);
+        List<List<Integer>> views = spec.indexId() == DataflowDefinition.CHANGE_FEED_INDEX_ID
+                ? List.of(List.of())
+                : getLiveLayout(Role.VIEW);
+        long id = draft.allocateRange(LedgerRecord.Counter.DATAFLOW_IDS, 1, 1);
+        DataflowDefinition definition = spec.createDefinition(id, startCut, projectors.size(), views.size());
+        draft.metadata().putDataflow(new Dataflow(definition, projectors, views, Dataflow.NEVER, Dataflow.NEVER));
+        return id;
+    }
+
+    /** Takes one step toward the target layout with every active dataflow. */
+    void moveDataflows() {
+        updateLayouts();
+        for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
+            draft.metadata()
+                    .putDataflow(
+                            dataflow.withPlacement(planStep(dataflow, Role.PROJECTOR), planStep(dataflow, Role.VIEW)));
+        }
+    }
+
+    private void updateLayouts() {
+        ClusterMetadata metadata = draft.metadata().current();
+        LayoutInputs inputs = new LayoutInputs(
+                metadata.settings(), metadata.nodes(), draft.ledger().list(LedgerRecord.Layout.class));
+        if (inputs.equals(plannedInputs)) {
+            return;
+        }
+        plannedInputs = inputs;
+        for (Role role : DataflowHealth.ROLES) {
+            List<List<Integer>> layout = LayoutPlanner.planLayout(metadata, role, getLayout(role));
+            if (!layout.equals(getLayout(role))) {
+                draft.put(new LedgerRecord.Layout(role, layout));
+            }
+        }
+    }
+
+    private List<List<Integer>> getLayout(Role role) {
+        LedgerRecord.Layout layout = draft.ledger().find(LedgerRecord.Layout.class, role);
+        return layout == null ? List.of() : layout.nodeIds();
+    }
+
+    private List<List<Integer>> getLiveLayout(Role role) {
+        ClusterMetadata metadata = draft.metadata().current();
+        List<List<Integer>> layout = getLayout(role).stream()
+                .map(nodeIds -> nodeIds.stream().filter(metadata::isLive).toList())
+                .toList();
+        if (layout.stream().anyMatch(List::isEmpty)) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "no live node has the role " + role);
+        }
+        return layout;
+    }
+
+    /** Adds the target replicas at once, and removes the others when the targets have caught up. */
+    private List<List<Integer>> planStep(Dataflow dataflow, Role role) {
+        List<List<Integer>> current = dataflow.getNodeIds(role);
+        List<List<Integer>> layout = getLayout(role);
+        if (layout.size() != current.size() || layout.equals(current)) {
+            return current;
+        }
+        List<List<Integer>> result = new ArrayList<>();
+        for (int partition = 0; partition < layout.size(); partition++) {
+            List<Integer> target = layout.get(partition);
+            DataflowHealth.Partition state =
+                    health.assessReplicas(dataflow.id(), role, partition, target, DataflowHealth.TOLERATED_LAG_CUTS);
+            Set<Integer> nodeIds = new TreeSet<>(target);
+            if (!state.isCaughtUp() || !state.failures().isEmpty()) {
+                nodeIds.addAll(current.get(partition));
+            }
+            result.add(List.copyOf(nodeIds));
+        }
+        return result;
+    }
+}

@@ -1,0 +1,77 @@
+package io.lockstep.controller.leader.dataflow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.controller.state.CutChain;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** Advances the retained cut to the oldest cut from which any replica may still resume. */
+public final class RetentionPolicy {
+    private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+    /** Keeps a minute of cuts for scans, read-only transactions and resumed change feeds. */
+    private static final int RETAINED_SAMPLE_COUNT = 12;
+
+    private final Deque<Long> sampledCutNumbers = new ArrayDeque<>();
+    private final Draft draft;
+    private final CutChain committedCuts;
+    private final NodeTracker nodes;
+    private long nextSampleNanos;
+
+    public RetentionPolicy(Draft draft, CutChain committedCuts, NodeTracker nodes) {
+        this.draft = draft;
+        this.committedCuts = committedCuts;
+        this.nodes = nodes;
+        this.nextSampleNanos = draft.loop().nowNanos();
+    }
+
+    public void advanceRetainedCut() {
+        if (draft.loop().nowNanos() < nextSampleNanos) {
+            return;
+        }
+        nextSampleNanos = draft.loop().nowNanos() + SAMPLE_INTERVAL_NANOS;
+        sampledCutNumbers.add(committedCuts.latestCut().number());
+        if (sampledCutNumbers.size() <= RETAINED_SAMPLE_COUNT) {
+            return;
+        }
+        ClusterMetadata metadata = draft.metadata().current();
+        long number = sampledCutNumbers.removeFirst();
+        for (Dataflow dataflow : metadata.dataflows().values()) {
+            for (Role role : DataflowHealth.ROLES) {
+                number = Math.min(number, findOldestCheckpoint(dataflow, role));
+            }
+        }
+        Cut cut = number > metadata.retainedCut().number() ? committedCuts.findCut(number) : null;
+        if (cut != null) {
+            draft.metadata().setRetainedCut(cut);
+        }
+    }
+
+    /** A replica without a known checkpoint needs the start cut. Dead and failed replicas need nothing. */
+    private long findOldestCheckpoint(Dataflow dataflow, Role role) {
+        long oldest = Long.MAX_VALUE;
+        List<List<Integer>> nodeIds = dataflow.getNodeIds(role);
+        for (int partition = 0; partition < nodeIds.size(); partition++) {
+            for (int nodeId : nodeIds.get(partition)) {
+                ClusterNode node = draft.metadata().findNode(nodeId);
+                ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), role, partition);
+                if (node != null
+                        && node.liveness() != ClusterNode.Liveness.DEAD
+                        && (progress == null || progress.failure() == null)) {
+                    oldest = Math.min(oldest, progress == null ? ReplicaProgress.NO_CUT : progress.checkpointCut());
+                }
+            }
+        }
+        return Math.max(oldest, dataflow.definition().startCut().number());
+    }
+}

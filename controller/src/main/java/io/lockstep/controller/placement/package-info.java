@@ -1,0 +1,2 @@
+/** Pure functions that decide which nodes host which replicas. */
+package io.lockstep.controller.placement;

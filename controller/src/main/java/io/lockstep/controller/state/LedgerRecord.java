@@ -1,0 +1,70 @@
+package io.lockstep.controller.state;
+
+import io.lockstep.protocol.cluster.AuditRecord;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.catalog.CatalogChange;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A piece of replicated state that only the controller needs. */
+public sealed interface LedgerRecord {
+    /** Identifies this record among those of its class. */
+    Object key();
+
+    /**
+     * The result of a recent command, for deduplication.
+     *
+     * @param shardCatalogVersion null unless {@code value} is the cut of a schema change; then the catalog version that
+     *     every shard must have committed before the response
+     */
+    record Outcome(
+            UUID key,
+            long value,
+            @Nullable SqlError error,
+            @Nullable Long shardCatalogVersion) implements LedgerRecord {}
+
+    /**
+     * A schema change or rebuild that waits for its hidden dataflows.
+     *
+     * @param key the request id
+     * @param firstObjectId the first of the catalog ids reserved for {@code change}
+     * @param rebuiltIndexIds indexes to rebuild even though their definition is unchanged
+     */
+    record Build(
+            UUID key,
+            @Nullable CatalogChange change,
+            int firstObjectId,
+            List<Integer> rebuiltIndexIds,
+            List<Long> dataflowIds,
+            int restartCount)
+            implements LedgerRecord {
+        public Build withDataflows(List<Long> ids, int newRestartCount) {
+            return new Build(key, change, firstObjectId, rebuiltIndexIds, ids, newRestartCount);
+        }
+    }
+
+    /** The next unused value of the sequence with id {@code key}, or of {@link #DATAFLOW_IDS}. */
+    record Counter(Integer key, long nextValue) implements LedgerRecord {
+        public static final int DATAFLOW_IDS = 0;
+    }
+
+    record AdvisoryLock(Session owner, String name, boolean shared) implements LedgerRecord {
+        @Override
+        public Object key() {
+            return this;
+        }
+    }
+
+    /** The owner of the change feed with dataflow id {@code key}. */
+    record ChangeFeed(Long key, Session owner) implements LedgerRecord {}
+
+    record Audit(AuditRecord key) implements LedgerRecord {}
+
+    /** The nodes, by partition, on which all dataflows should run the role {@code key}. */
+    record Layout(Role key, List<List<Integer>> nodeIds) implements LedgerRecord {}
+
+    /** A client session of one gateway process. */
+    record Session(int nodeId, long incarnation, long sessionId) {}
+}

@@ -1,0 +1,2 @@
+/** The controller's replicated state. Log entries carry results, so only the leader runs decision logic. */
+package io.lockstep.controller.state;
