@@ -30,6 +30,7 @@ final class SnapshotReceiver {
     private @Nullable SnapshotRequest request;
 
     private @Nullable SnapshotWriter writer;
+    private long snapshotId;
     private int sourceId;
     private int silentTicks;
     private boolean writing;
@@ -79,6 +80,10 @@ final class SnapshotReceiver {
             replica.cancelElection();
             applier.suspend();
             writer = stateMachine.installSnapshot(chunk.position());
+            snapshotId = chunk.snapshotId();
+        } else if (chunk.snapshotId() != snapshotId) {
+            abortTransfer();
+            return;
         }
         writing = true;
         writer.writeChunk(chunk.bytes(), () -> onChunkWritten(chunk));

@@ -59,6 +59,7 @@ final class SnapshotSender {
     private final class Transfer {
         private final int receiverId;
         private final long transferId;
+        private final long snapshotId = host.random().nextLong();
         private final SnapshotReader reader;
         private final Membership membership;
         private @Nullable SnapshotChunk sentChunk;
@@ -81,7 +82,14 @@ final class SnapshotSender {
             } else if (!reading && request.chunkIndex() == nextChunkIndex) {
                 reading = true;
                 reader.readChunk((bytes, last) -> onChunkRead(new SnapshotChunk(
-                        request.groupId(), transferId, nextChunkIndex, reader.position(), membership, bytes, last)));
+                        request.groupId(),
+                        transferId,
+                        snapshotId,
+                        nextChunkIndex,
+                        reader.position(),
+                        membership,
+                        bytes,
+                        last)));
             }
         }
 

@@ -50,6 +50,9 @@ public final class DigestStateMachine implements StateMachine {
 
     @Override
     public void apply(LogEntry entry) {
+        if (entry.membership() != null && entry.index() > history.lastPosition().index()) {
+            history.committedMembership = entry.membership();
+        }
         state = new State(entry.position(), GroupHistory.extendDigest(state.digest(), entry));
         history.recordState(state.position(), state.digest());
     }

@@ -13,6 +13,7 @@ final class GroupHistory {
     private final List<LogPosition> positions = new ArrayList<>(List.of(LogPosition.ZERO));
     private final List<Long> digests = new ArrayList<>(List.of(0L));
     private final Map<Long, Object> leadersByTerm = new HashMap<>();
+    Membership committedMembership;
     int snapshotInstallCount;
     int confirmedReadCount;
 

@@ -1,6 +1,7 @@
 package io.lockstep.simulation;
 
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 
 /**
  * The faults of every link between two nodes.
@@ -16,4 +17,14 @@ public record NetworkConditions(
         Duration maxReorderDelay) {
     public static final NetworkConditions HEALTHY =
             new NetworkConditions(Duration.ofNanos(300_000), 0, 0, 0, Duration.ZERO);
+
+    /** Returns random rates of every fault, with reordering over as much as several election timeouts. */
+    public static NetworkConditions drawFaulty(RandomGenerator random) {
+        return new NetworkConditions(
+                Duration.ofMillis(random.nextInt(1, 30)),
+                random.nextDouble(0.15),
+                random.nextDouble(0.1),
+                random.nextDouble(0.1),
+                Duration.ofMillis(1L << random.nextInt(13)));
+    }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine: a disk and state stores that outlive the one process that may be running on it. */
 public final class SimulatedNode {
     private static final int DEFAULT_LOOP_COUNT = 3;
+    private static final long DEFAULT_MAX_BLOCKING_NANOS = MICROSECONDS.toNanos(500);
 
     private final Simulation simulation;
     private final int nodeId;
@@ -21,7 +22,7 @@ public final class SimulatedNode {
     private @Nullable SimulatedProcess process;
     private Consumer<Throwable> haltHandler;
     private long wallClockOffsetMicros;
-    private long maxBlockingNanos = MICROSECONDS.toNanos(500);
+    private long maxBlockingNanos = DEFAULT_MAX_BLOCKING_NANOS;
 
     /** The durable content of a machine at one instant. */
     public static final class StorageImage {
@@ -104,6 +105,30 @@ public final class SimulatedNode {
         checkState(process == null, "node %s is running", nodeId);
         disk.restoreFiles(image.files);
         stateStores.restoreStores(image.stores);
+    }
+
+    /** Pauses the process, if one is running. */
+    public void pauseFor(Duration duration) {
+        if (process != null) {
+            process.pause();
+            simulation.schedule(duration.toNanos(), process::resume);
+        }
+    }
+
+    /** Makes the disk slow or full, or fails its next sync, at random. */
+    public void injectDiskFault() {
+        switch (simulation.random().nextInt(3)) {
+            case 0 ->
+                setMaxBlockingTime(Duration.ofMillis(1L << simulation.random().nextInt(10)));
+            case 1 -> disk.setFull(true);
+            default -> disk.setFailNextSync(true);
+        }
+    }
+
+    public void clearDiskFaults() {
+        maxBlockingNanos = DEFAULT_MAX_BLOCKING_NANOS;
+        disk.setFull(false);
+        disk.setFailNextSync(false);
     }
 
     public void shiftWallClock(Duration offset) {

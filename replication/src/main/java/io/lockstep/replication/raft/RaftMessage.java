@@ -93,9 +93,11 @@ public sealed interface RaftMessage {
     record SnapshotRequest(int groupId, long transferId, long chunkIndex, LogPosition minimumPosition)
             implements RaftMessage {}
 
+    /** {@code snapshotId} names the pinned state, because a delayed first request can pin a second one in a transfer. */
     record SnapshotChunk(
             int groupId,
             long transferId,
+            long snapshotId,
             long chunkIndex,
             LogPosition position,
             Membership membership,

@@ -1,0 +1,203 @@
+package io.lockstep.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.simulation.NetworkConditions;
+import io.lockstep.simulation.SimulatedDisk;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.SimulatedNode.StorageImage;
+import io.lockstep.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** One seeded run: writes, reads and membership changes under faults, then a liveness check without faults. */
+final class RaftFaultScenario {
+    private static final int STEP_COUNT = 1500;
+    private static final int SPARE_NODE_COUNT = 2;
+
+    private final RaftCluster cluster;
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final List<Integer> nodeIds;
+    private final List<List<Integer>> targetVoters;
+    private final Map<Integer, List<StorageImage>> images = new HashMap<>();
+    private final Set<Integer> lostNodeIds = new TreeSet<>();
+    private final boolean changesMembership;
+    private final int maxLostNodeCount;
+    private final double faultProbability;
+
+    RaftFaultScenario(long seed) {
+        int voterCount = seed % 2 == 0 ? 3 : 5;
+        cluster = new RaftCluster(seed, voterCount, 2);
+        simulation = cluster.simulation;
+        random = simulation.random();
+        changesMembership = random.nextBoolean();
+        maxLostNodeCount = changesMembership ? 1 : voterCount / 2;
+        faultProbability = random.nextDouble(0.01, 0.15);
+        nodeIds = IntStream.range(0, changesMembership ? 5 + SPARE_NODE_COUNT : voterCount)
+                .boxed()
+                .toList();
+        targetVoters = new ArrayList<>(cluster.knownVoters);
+        for (int nodeId : nodeIds) {
+            images.put(nodeId, new ArrayList<>(List.of(StorageImage.EMPTY)));
+            simulation.node(nodeId).setHaltHandler(cause -> {
+                if (!(cause instanceof SimulatedDisk.InjectedIoException)) {
+                    throw new AssertionError("node " + nodeId + " halted", cause);
+                }
+            });
+        }
+    }
+
+    List<GroupHistory> run() {
+        for (int step = 0; step < STEP_COUNT; step++) {
+            if (step == 0 || simulation.drawBoolean(0.01)) {
+                healAllFaults();
+            } else if (simulation.drawBoolean(faultProbability)) {
+                injectFault(simulation.node(simulation.drawElement(nodeIds)));
+            }
+            reconcilePlacement();
+            issueRequests(random.nextInt(8) == 0 ? 1 : 0);
+            // Some steps are shorter than an fsync, so that faults interrupt work in progress.
+            simulation.runFor(Duration.ofNanos(random.nextLong(random.nextBoolean() ? 1_000_000 : 100_000_000)));
+        }
+        healAllFaults();
+        checkLiveness();
+        return cluster.histories;
+    }
+
+    private void issueRequests(int groupId) {
+        GroupHistory history = cluster.histories.get(groupId);
+        for (ReplicatedGroup replica : cluster.listReplicas(groupId)) {
+            if (replica.isLeader()) {
+                IntStream.range(0, random.nextInt(5)).forEach(_ -> cluster.proposeRandomCommand(replica));
+                checkLinearizableRead(replica, history);
+            }
+            if (simulation.drawBoolean(0.02)) {
+                replica.transferLeadership(simulation.drawElement(nodeIds));
+                replica.setRetentionIndex(random.nextLong(replica.commitIndex() + 1));
+                replica.markCommitted(history.lastPosition());
+                replica.readEntries(
+                        replica.firstRetainedIndex(),
+                        Long.MAX_VALUE,
+                        4096,
+                        entries -> entries.forEach(history::checkEntry));
+            }
+        }
+    }
+
+    private static void checkLinearizableRead(ReplicatedGroup replica, GroupHistory history) {
+        LogPosition committed = history.lastPosition();
+        replica.readIndex(new ReplicatedGroup.ReadIndexCallback() {
+            @Override
+            public void onConfirmed(LogPosition applied) {
+                checkState(applied.isAtLeast(committed), "read at %s misses committed %s", applied, committed);
+                history.confirmedReadCount++;
+            }
+
+            @Override
+            public void onNotLeader() {}
+        });
+    }
+
+    /** Does the controller's job: hosts replicas on members and targets, and starts the next membership change. */
+    private void reconcilePlacement() {
+        for (int groupId = 0; groupId < targetVoters.size(); groupId++) {
+            List<Integer> target = targetVoters.get(groupId);
+            cluster.listReplicas(groupId).forEach(replica -> replica.setTargetVoters(target));
+            if (Membership.ofVoters(target).equals(cluster.histories.get(groupId).committedMembership)) {
+                cluster.knownVoters.set(groupId, target);
+            }
+            for (int nodeId : nodeIds) {
+                boolean expected = target.contains(nodeId)
+                        || cluster.knownVoters.get(groupId).contains(nodeId);
+                boolean hosted = cluster.findReplica(nodeId, groupId) != null;
+                if (expected && !hosted && simulation.node(nodeId).isRunning()) {
+                    cluster.addReplica(nodeId, groupId);
+                } else if (hosted && !expected) {
+                    cluster.removeReplica(nodeId, groupId);
+                }
+            }
+        }
+        lostNodeIds.removeIf(nodeId ->
+                simulation.node(nodeId).isRunning() && cluster.getHost(nodeId).isCaughtUp());
+    }
+
+    private void injectFault(SimulatedNode node) {
+        switch (random.nextInt(16)) {
+            case 0 -> node.crash();
+            case 1 -> restartAfter(node, node::kill);
+            case 2, 3 -> restartAfter(node, node::crash);
+            case 4, 5 ->
+                loseStorage(node, () -> node.restoreStorage(simulation.drawElement(images.get(node.nodeId()))));
+            case 6 -> loseStorage(node, () -> node.disk().corruptRandomByte("wal"));
+            case 7 -> loseStorage(node, () -> node.stateStores().delete("state"));
+            case 8 -> nodeIds.stream().map(simulation::node).forEach(each -> restartAfter(each, each::crash));
+            case 9 -> simulation.network().partition(List.of(node.nodeId()), nodeIds);
+            case 10 -> simulation.network().blockLink(node.nodeId(), simulation.drawElement(nodeIds));
+            case 11 -> simulation.network().setConditions(NetworkConditions.drawFaulty(random));
+            case 12 -> node.pauseFor(Duration.ofMillis(random.nextInt(3000)));
+            case 13 -> node.injectDiskFault();
+            default -> changeTargetVoters(random.nextInt(targetVoters.size()));
+        }
+        images.get(node.nodeId()).add(node.captureStorage());
+    }
+
+    private void restartAfter(SimulatedNode node, Runnable fault) {
+        fault.run();
+        node.disk().setFull(false);
+        node.disk().setFailNextSync(false);
+        cluster.startHost(node.nodeId());
+    }
+
+    private void loseStorage(SimulatedNode node, Runnable damage) {
+        if (lostNodeIds.contains(node.nodeId()) || lostNodeIds.size() < maxLostNodeCount) {
+            lostNodeIds.add(node.nodeId());
+            node.crash();
+            restartAfter(node, damage);
+        }
+    }
+
+    private void changeTargetVoters(int groupId) {
+        if (changesMembership
+                && cluster.histories.get(groupId).committedMembership != null
+                && targetVoters.get(groupId).equals(cluster.knownVoters.get(groupId))) {
+            List<Integer> shuffled = new ArrayList<>(nodeIds);
+            Collections.shuffle(shuffled, random);
+            targetVoters.set(groupId, shuffled.subList(0, random.nextInt(3, 6)));
+        }
+    }
+
+    private void healAllFaults() {
+        simulation.network().heal();
+        simulation.network().setConditions(NetworkConditions.HEALTHY);
+        for (int nodeId : nodeIds) {
+            simulation.node(nodeId).clearDiskFaults();
+            if (!simulation.node(nodeId).isRunning()) {
+                cluster.startHost(nodeId);
+            }
+        }
+    }
+
+    private void checkLiveness() {
+        for (int second = 0; second < RaftCluster.TIMEOUT.toSeconds(); second++) {
+            reconcilePlacement();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(cluster.knownVoters).as("voters after healing").isEqualTo(targetVoters);
+        for (int groupId = 0; groupId < targetVoters.size(); groupId++) {
+            assertThat(cluster.isConverged(groupId))
+                    .as("converged without new writes")
+                    .isTrue();
+            cluster.commitEntries(groupId, 1);
+        }
+    }
+}
