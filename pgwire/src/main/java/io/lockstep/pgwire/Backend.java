@@ -1,0 +1,20 @@
+package io.lockstep.pgwire;
+
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What the start-up phase of a connection needs from the database. */
+public interface Backend {
+    /** Returns the verifier to authenticate {@code user} against, or null to accept the client without a password. */
+    @Nullable
+    ScramVerifier findVerifier(String user, boolean isLoopback);
+
+    /** Returns the source of nonces, which must be unpredictable in production. */
+    RandomGenerator secretRandom();
+
+    /** Starts the session of an authenticated client and sends its first ReadyForQuery. */
+    FrontendHandler openSession(PgConnection connection, Map<String, String> startupParameters);
+
+    void cancelStatement(int processId, int secretKey);
+}

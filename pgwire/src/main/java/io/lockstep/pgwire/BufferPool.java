@@ -1,0 +1,47 @@
+package io.lockstep.pgwire;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.concurrent.Semaphore;
+
+/** The buffers of one event loop. A connection borrows one only while it has unprocessed input or unsent output. */
+public final class BufferPool {
+    private static final int INITIAL_BUFFER_BYTES = 1024;
+    private static final int MAX_POOLED_BUFFER_BYTES = 512 << 10;
+    private static final long MAX_POOLED_BYTES = 4 << 20;
+
+    private final ArrayDeque<ByteWriter> buffers = new ArrayDeque<>();
+    private final Semaphore largeMessageBytes;
+    private long pooledBytes;
+
+    /** Creates a pool. The loops of a node share {@code largeMessageBytes}, which has one permit per byte. */
+    public BufferPool(Semaphore largeMessageBytes) {
+        this.largeMessageBytes = largeMessageBytes;
+    }
+
+    ByteWriter acquire() {
+        ByteWriter buffer = buffers.pollLast();
+        if (buffer == null) {
+            return new ByteWriter(INITIAL_BUFFER_BYTES);
+        }
+        pooledBytes -= buffer.array().length;
+        return buffer;
+    }
+
+    void release(ByteWriter buffer) {
+        int capacity = buffer.array().length;
+        if (capacity <= MAX_POOLED_BUFFER_BYTES && pooledBytes + capacity <= MAX_POOLED_BYTES) {
+            buffer.reset();
+            buffers.addLast(buffer);
+            pooledBytes += capacity;
+        }
+    }
+
+    boolean tryReserveLargeMessage(int byteCount) {
+        return largeMessageBytes.tryAcquire(byteCount);
+    }
+
+    void releaseLargeMessage(int byteCount) {
+        largeMessageBytes.release(byteCount);
+    }
+}

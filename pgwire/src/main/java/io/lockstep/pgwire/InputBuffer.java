@@ -1,0 +1,95 @@
+package io.lockstep.pgwire;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** Splits the bytes of one connection into frontend messages. */
+final class InputBuffer {
+    /** Returned by {@link #readMessage} until a whole message has arrived. */
+    static final int INCOMPLETE = -1;
+
+    private static final int LARGE_MESSAGE_BYTES = 256 << 10;
+
+    private final BufferPool pool;
+    private @Nullable ByteWriter buffer;
+    private int position;
+    private int reservedBytes;
+
+    InputBuffer(BufferPool pool) {
+        this.pool = pool;
+    }
+
+    void append(ByteBuf bytes) {
+        if (buffer == null) {
+            buffer = pool.acquire();
+        } else if (position >= size()) {
+            int size = size();
+            System.arraycopy(buffer.array(), position, buffer.array(), 0, size);
+            buffer.setSize(size);
+            position = 0;
+        }
+        int length = bytes.readableBytes();
+        bytes.readBytes(buffer.reserve(length), buffer.size(), length);
+        buffer.setSize(buffer.size() + length);
+    }
+
+    int size() {
+        return buffer == null ? 0 : buffer.size() - position;
+    }
+
+    /** Points {@code body} at the next message and returns its type, which is 0 unless {@code hasType}. */
+    int readMessage(boolean hasType, int maxLength, MessageReader body) {
+        int typeBytes = hasType ? 1 : 0;
+        if (buffer == null || size() < typeBytes + Integer.BYTES) {
+            return INCOMPLETE;
+        }
+        byte[] array = buffer.array();
+        int length = MessageReader.getInt(array, position + typeBytes);
+        if (length < Integer.BYTES) {
+            throw MessageReader.createViolation("invalid message length " + length);
+        }
+        if (length > maxLength) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "message of " + length + " bytes exceeds the limit of " + maxLength + " bytes");
+        }
+        if (size() < typeBytes + length) {
+            reserveMemory(length);
+            return INCOMPLETE;
+        }
+        releaseReservation();
+        int type = hasType ? array[position] & 0xFF : 0;
+        body.wrap(array, position + typeBytes + Integer.BYTES, length - Integer.BYTES);
+        position += typeBytes + length;
+        return type;
+    }
+
+    void releaseIfEmpty() {
+        if (buffer != null && size() == 0) {
+            pool.release(buffer);
+            buffer = null;
+            position = 0;
+        }
+    }
+
+    void releaseReservation() {
+        if (reservedBytes > 0) {
+            pool.releaseLargeMessage(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+
+    private void reserveMemory(int length) {
+        if (length > LARGE_MESSAGE_BYTES && reservedBytes == 0) {
+            if (!pool.tryReserveLargeMessage(length)) {
+                throw new SqlException(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "no memory for a message of " + length + " bytes: too many large messages are in transit");
+            }
+            reservedBytes = length;
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.lockstep.pgwire;
+
+import com.google.common.primitives.Ints;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+
+/** A reusable cursor over the body of one frontend message. A malformed body gives SQLSTATE 08P01. */
+public final class MessageReader {
+    private static final byte[] EMPTY = {};
+
+    private byte[] array = EMPTY;
+    private int position;
+    private int limit;
+
+    public void wrap(byte[] bytes, int offset, int length) {
+        array = bytes;
+        position = offset;
+        limit = offset + length;
+    }
+
+    /** Drops the reference to the input buffer, so that an idle connection does not retain it. */
+    void clear() {
+        wrap(EMPTY, 0, 0);
+    }
+
+    public byte[] array() {
+        return array;
+    }
+
+    public int remaining() {
+        return limit - position;
+    }
+
+    /** Advances by {@code byteCount} and returns the previous offset in {@link #array}. */
+    public int skip(int byteCount) {
+        if (byteCount < 0 || byteCount > remaining()) {
+            throw createViolation("insufficient data left in message");
+        }
+        position += byteCount;
+        return position - byteCount;
+    }
+
+    public byte readByte() {
+        return array[skip(1)];
+    }
+
+    public int readUnsignedShort() {
+        int offset = skip(Short.BYTES);
+        return (array[offset] & 0xFF) << 8 | (array[offset + 1] & 0xFF);
+    }
+
+    public int readInt() {
+        return getInt(array, skip(Integer.BYTES));
+    }
+
+    /** Reads a zero-terminated string. */
+    public String readString() {
+        for (int end = position; end < limit; end++) {
+            if (array[end] == 0) {
+                int start = position;
+                position = end + 1;
+                return end == start ? "" : ValueDecoder.decodeUtf8(array, start, end - start);
+            }
+        }
+        throw createViolation("invalid string in message");
+    }
+
+    public String readString(int length) {
+        return ValueDecoder.decodeUtf8(array, skip(length), length);
+    }
+
+    public void expectEnd() {
+        if (position != limit) {
+            throw createViolation("invalid message format: " + remaining() + " trailing bytes");
+        }
+    }
+
+    public static int getInt(byte[] bytes, int offset) {
+        return Ints.fromBytes(bytes[offset], bytes[offset + 1], bytes[offset + 2], bytes[offset + 3]);
+    }
+
+    public static SqlException createViolation(String message) {
+        return new SqlException(SqlState.PROTOCOL_VIOLATION, message);
+    }
+}

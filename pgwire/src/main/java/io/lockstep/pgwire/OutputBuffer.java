@@ -1,0 +1,89 @@
+package io.lockstep.pgwire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unsent backend messages of one connection. As in PostgreSQL, they stay buffered until the protocol requires a
+ * flush, so a request costs one socket write even if it completes asynchronously.
+ */
+public final class OutputBuffer {
+    private static final int FULL_BYTES = 128 << 10;
+
+    private final Connection connection;
+    private final BufferPool pool;
+    private @Nullable ByteWriter buffer;
+    private @Nullable ByteWriter deferred;
+    private int flushableBytes;
+
+    OutputBuffer(Connection connection, BufferPool pool) {
+        this.connection = connection;
+        this.pool = pool;
+    }
+
+    /** Returns the destination of the next message. It is valid only until control returns to the event loop. */
+    public ByteWriter writer() {
+        if (deferred != null) {
+            return deferred;
+        }
+        if (buffer == null) {
+            buffer = pool.acquire();
+        }
+        return buffer;
+    }
+
+    /** Sends the messages so far, except deferred ones, at the end of the current read round. */
+    public void requestFlush() {
+        flushableBytes = buffer == null ? 0 : buffer.size();
+    }
+
+    public boolean isFull() {
+        return buffer != null && buffer.size() >= FULL_BYTES;
+    }
+
+    /**
+     * Holds back later messages, because they follow a result that is not known yet.
+     *
+     * @return the offset in {@link #takeDeferred} at which that result belongs
+     */
+    public int defer() {
+        if (deferred == null) {
+            deferred = pool.acquire();
+        }
+        return deferred.size();
+    }
+
+    public int deferredBytes() {
+        return deferred == null ? 0 : deferred.size();
+    }
+
+    /** Ends {@link #defer} and returns the messages that it held back. */
+    public byte[] takeDeferred() {
+        ByteWriter taken = requireNonNull(deferred, "no output is deferred");
+        deferred = null;
+        byte[] bytes = taken.toByteArray();
+        pool.release(taken);
+        return bytes;
+    }
+
+    void flush() {
+        if (buffer == null || flushableBytes == 0) {
+            return;
+        }
+        ByteBuf bytes = connection.allocate(flushableBytes).writeBytes(buffer.array(), 0, flushableBytes);
+        int remainingBytes = buffer.size() - flushableBytes;
+        if (remainingBytes == 0) {
+            pool.release(buffer);
+            buffer = null;
+        } else {
+            System.arraycopy(buffer.array(), flushableBytes, buffer.array(), 0, remainingBytes);
+            buffer.setSize(remainingBytes);
+        }
+        flushableBytes = 0;
+        connection.write(bytes);
+    }
+}

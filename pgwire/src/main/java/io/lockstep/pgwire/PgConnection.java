@@ -1,0 +1,325 @@
+package io.lockstep.pgwire;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The server side of one PostgreSQL protocol 3.0 connection: message dispatch, error recovery and backpressure.
+ * Messages are handled one at a time, and none while the handler is suspended or the client is not reading.
+ */
+public final class PgConnection implements ConnectionHandler {
+    public static final int MAX_MESSAGE_BYTES = 32 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PgConnection.class);
+    private static final int MAX_STARTUP_MESSAGE_BYTES = 10_000;
+    private static final long STARTUP_TIMEOUT_NANOS = SECONDS.toNanos(60);
+    /** A blocked connection still reads this far ahead, to notice a disconnect. */
+    private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
+
+    private final Connection connection;
+    private final InputBuffer input;
+    private final OutputBuffer output;
+    private final MessageReader body = new MessageReader();
+    private final BindMessage bindMessage = new BindMessage(body);
+    private final Cancellable startupTimer;
+    private @Nullable StartupHandshake handshake;
+    private @Nullable FrontendHandler handler;
+    private @Nullable CopyInHandler copyHandler;
+    private @Nullable Runnable drainListener;
+    private int messageType;
+    private boolean isSkippingUntilSync;
+    private boolean isSuspended;
+    private boolean isCopyPaused;
+    private boolean isDispatching;
+    private boolean isReading = true;
+    private boolean isClosed;
+
+    public PgConnection(Connection connection, EventLoop loop, BufferPool pool, Backend backend) {
+        this.connection = connection;
+        this.input = new InputBuffer(pool);
+        this.output = new OutputBuffer(connection, pool);
+        this.startupTimer = loop.schedule(STARTUP_TIMEOUT_NANOS, connection::close);
+        this.handshake = new StartupHandshake(connection, input, output, backend);
+    }
+
+    public OutputBuffer output() {
+        return output;
+    }
+
+    /** Stops dispatching messages until {@link #resume}. */
+    public void suspend() {
+        isSuspended = true;
+    }
+
+    public void resume() {
+        isSuspended = false;
+        dispatchAndFlush();
+    }
+
+    /** Sends all output, and runs {@code listener} once the client can take more, which may be at once. */
+    public void drain(Runnable listener) {
+        flushNow();
+        if (connection.isWritable()) {
+            listener.run();
+        } else {
+            drainListener = listener;
+        }
+    }
+
+    /** Sends CopyInResponse, and passes messages to {@code receiver} until the copy ends or an error is sent. */
+    public void startCopyIn(boolean isBinary, int columnCount, CopyInHandler receiver) {
+        BackendMessages.writeCopyInResponse(output.writer(), isBinary, columnCount);
+        copyHandler = receiver;
+        isCopyPaused = false;
+        flushNow();
+        dispatchAndFlush();
+    }
+
+    /** Stops or continues the delivery of COPY data, which {@link #suspend} does not affect. */
+    public void setCopyPaused(boolean isPaused) {
+        isCopyPaused = isPaused;
+        if (!isPaused) {
+            dispatchAndFlush();
+        }
+    }
+
+    public void stopCopyIn() {
+        copyHandler = null;
+    }
+
+    /**
+     * Reports the failure of the current message.
+     *
+     * @return true if the caller must send ReadyForQuery now, false if messages are discarded until the next Sync
+     */
+    public boolean sendError(SqlError error) {
+        BackendMessages.writeError(output.writer(), "ERROR", error);
+        output.requestFlush();
+        copyHandler = null;
+        isSkippingUntilSync = messageType != 'Q' && messageType != 'S' && messageType != 'F';
+        return !isSkippingUntilSync;
+    }
+
+    /** Sends a FATAL error and closes the connection. */
+    public void terminate(SqlError error) {
+        BackendMessages.writeError(output.writer(), "FATAL", error);
+        flushNow();
+        close();
+    }
+
+    @Override
+    public void onData(ByteBuf bytes) {
+        try {
+            if (!isClosed) {
+                input.append(bytes);
+            }
+        } finally {
+            bytes.release();
+        }
+        dispatchMessages();
+    }
+
+    @Override
+    public void onReadComplete() {
+        if (!isClosed) {
+            output.flush();
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        Runnable listener = drainListener;
+        drainListener = null;
+        if (listener != null) {
+            listener.run();
+        }
+        dispatchAndFlush();
+    }
+
+    @Override
+    public void onClosed() {
+        isClosed = true;
+        startupTimer.cancel();
+        input.releaseReservation();
+        FrontendHandler closedHandler = handler;
+        handler = null;
+        if (closedHandler != null) {
+            closedHandler.onDisconnect();
+        }
+    }
+
+    private void close() {
+        connection.close();
+        onClosed();
+    }
+
+    private void flushNow() {
+        output.requestFlush();
+        onReadComplete();
+    }
+
+    private void dispatchAndFlush() {
+        if (!isDispatching) {
+            dispatchMessages();
+            onReadComplete();
+        }
+    }
+
+    private boolean isBlocked() {
+        return (copyHandler == null ? isSuspended : isCopyPaused) || isClosed || !connection.isWritable();
+    }
+
+    private void dispatchMessages() {
+        isDispatching = true;
+        try {
+            while (!isBlocked() && dispatchNextMessage()) {
+                if (output.isFull()) {
+                    flushNow();
+                }
+            }
+        } catch (SqlException e) {
+            LOG.debug("Closing a client connection: {}", e.getMessage());
+            terminate(e.error());
+        } finally {
+            isDispatching = false;
+        }
+        body.clear();
+        input.releaseIfEmpty();
+        boolean shouldRead = input.size() < MAX_READ_AHEAD_BYTES || !isBlocked();
+        if (shouldRead != isReading && !isClosed) {
+            isReading = shouldRead;
+            connection.setReading(shouldRead);
+        }
+    }
+
+    private boolean dispatchNextMessage() {
+        if (handshake != null) {
+            return continueHandshake(handshake);
+        }
+        int type = input.readMessage(true, MAX_MESSAGE_BYTES, body);
+        if (type == InputBuffer.INCOMPLETE) {
+            return false;
+        }
+        if (type == 'X') {
+            flushNow();
+            close();
+        } else if (copyHandler != null) {
+            dispatchCopyMessage(type, copyHandler);
+        } else if (!isSkippingUntilSync || type == 'S') {
+            isSkippingUntilSync = false;
+            messageType = type;
+            FrontendHandler receiver = requireNonNull(handler);
+            try {
+                dispatchMessage(type, receiver);
+            } catch (RuntimeException | StackOverflowError e) {
+                receiver.onError(e);
+            }
+        }
+        return true;
+    }
+
+    private boolean continueHandshake(StartupHandshake current) {
+        int type = input.readMessage(current.expectsTypedMessage(), MAX_STARTUP_MESSAGE_BYTES, body);
+        if (type == InputBuffer.INCOMPLETE) {
+            return false;
+        }
+        switch (current.handleMessage(type, body)) {
+            case IN_PROGRESS -> output.requestFlush();
+            case CLOSED -> close();
+            case AUTHENTICATED -> {
+                startupTimer.cancel();
+                handler = current.openSession(this);
+                handshake = null;
+            }
+        }
+        return true;
+    }
+
+    private void dispatchMessage(int type, FrontendHandler receiver) {
+        switch (type) {
+            case 'B' -> receiver.onBind(bindMessage.readHeader());
+            case 'E' -> {
+                String portalName = body.readString();
+                int maxRowCount = Math.max(0, body.readInt());
+                body.expectEnd();
+                receiver.onExecute(portalName, maxRowCount);
+            }
+            case 'S' -> receiver.onSync();
+            case 'D', 'C' -> dispatchDescribeOrClose(type == 'D', receiver);
+            case 'Q' -> receiver.onQuery(readLastString());
+            case 'P' -> dispatchParse(receiver);
+            case 'H' -> receiver.onFlush();
+            case 'F' -> throw SqlException.unsupported("the FunctionCall message");
+            case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
+            default -> terminate(new SqlError(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + type));
+        }
+    }
+
+    private void dispatchParse(FrontendHandler receiver) {
+        String statementName = body.readString();
+        String sql = body.readString();
+        int[] parameterTypeOids = new int[body.readUnsignedShort()];
+        Arrays.setAll(parameterTypeOids, _ -> body.readInt());
+        body.expectEnd();
+        receiver.onParse(statementName, sql, parameterTypeOids);
+    }
+
+    private void dispatchDescribeOrClose(boolean isDescribe, FrontendHandler receiver) {
+        byte subtype = body.readByte();
+        String name = readLastString();
+        if (subtype == 'P' && isDescribe) {
+            receiver.onDescribePortal(name);
+        } else if (subtype == 'S' && isDescribe) {
+            receiver.onDescribeStatement(name);
+        } else if (subtype == 'P') {
+            receiver.onClosePortal(name);
+        } else if (subtype == 'S') {
+            receiver.onCloseStatement(name);
+        } else {
+            throw MessageReader.createViolation("invalid Describe or Close message subtype " + subtype);
+        }
+    }
+
+    private void dispatchCopyMessage(int type, CopyInHandler receiver) {
+        try {
+            switch (type) {
+                case 'd' -> {
+                    int length = body.remaining();
+                    receiver.onCopyData(body.array(), body.skip(length), length);
+                }
+                case 'c' -> {
+                    copyHandler = null;
+                    receiver.onCopyDone();
+                }
+                case 'f' ->
+                    throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + body.readString());
+                case 'H', 'S' -> {} // Sent by clients that did not know that the statement was a COPY.
+                default ->
+                    throw MessageReader.createViolation(
+                            "unexpected message type 0x%02X during COPY from stdin".formatted(type));
+            }
+        } catch (RuntimeException e) {
+            copyHandler = null;
+            receiver.onCopyFail(e);
+        }
+    }
+
+    private String readLastString() {
+        String value = body.readString();
+        body.expectEnd();
+        return value;
+    }
+}

@@ -1,0 +1,62 @@
+package io.lockstep.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What a server stores instead of a password (RFC 5802), with the text format of PostgreSQL's {@code pg_authid}. */
+public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+    static final String MECHANISM_NAME = "SCRAM-SHA-256";
+    static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+
+    private static final int ITERATION_COUNT = 4096;
+    private static final int SALT_BYTES = 16;
+    private static final String BASE64_SALT = "((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)";
+    private static final String BASE64_KEY = "([A-Za-z0-9+/]{43}=)";
+    private static final Pattern FORMAT = Pattern.compile(
+            MECHANISM_NAME + "\\$([1-9]\\d{0,8}):" + BASE64_SALT + "\\$" + BASE64_KEY + ":" + BASE64_KEY);
+
+    public static ScramVerifier fromPassword(String password, RandomGenerator random) {
+        byte[] salt = new byte[SALT_BYTES];
+        random.nextBytes(salt);
+        byte[] saltedPassword = ScramFunctions.saltedPassword(
+                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, ITERATION_COUNT);
+        byte[] storedKey = ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword));
+        return new ScramVerifier(ITERATION_COUNT, salt, storedKey, ScramFunctions.serverKey(MECHANISM, saltedPassword));
+    }
+
+    /** Returns the verifier that {@link #encode} wrote, or null if {@code text} has another format. */
+    public static @Nullable ScramVerifier tryDecode(String text) {
+        Matcher matcher = FORMAT.matcher(text);
+        if (!matcher.matches()) {
+            return null;
+        }
+        Base64.Decoder decoder = Base64.getDecoder();
+        return new ScramVerifier(
+                Integer.parseInt(matcher.group(1)),
+                decoder.decode(matcher.group(2)),
+                decoder.decode(matcher.group(3)),
+                decoder.decode(matcher.group(4)));
+    }
+
+    /** Returns a stable verifier that no password matches, so that a failed login does not reveal unknown users. */
+    public ScramVerifier deriveMockVerifier(String user) {
+        byte[] salt = ScramFunctions.hmac(MECHANISM, serverKey, ("mock salt " + user).getBytes(UTF_8));
+        byte[] zeroKey = new byte[storedKey.length];
+        return new ScramVerifier(ITERATION_COUNT, Arrays.copyOf(salt, SALT_BYTES), zeroKey, zeroKey);
+    }
+
+    public String encode() {
+        Base64.Encoder encoder = Base64.getEncoder();
+        return MECHANISM_NAME + "$" + iterationCount + ":" + encoder.encodeToString(salt) + "$"
+                + encoder.encodeToString(storedKey) + ":" + encoder.encodeToString(serverKey);
+    }
+}

@@ -1,0 +1,102 @@
+package io.lockstep.pgwire.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.plan.CopyOptions;
+import io.lockstep.sql.plan.ResultColumn;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the text and CSV formats share: lines that end in LF, CRLF or CR, a header, and the end-of-data marker. */
+abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecoder, CsvCopyDecoder {
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    final CopyOptions options;
+    /** The unescaped bytes of the current field. */
+    final ByteWriter field = new ByteWriter();
+
+    private final byte[] nullMarker;
+    private int scannedBytes;
+    private boolean isAfterCarriageReturn;
+    private boolean hasEndMarker;
+
+    LineCopyDecoder(CopyOptions options, String tableName, List<ResultColumn> columns, ZoneId timeZone) {
+        super(tableName, columns, false, timeZone);
+        this.options = options;
+        this.nullMarker = options.nullString().getBytes(UTF_8);
+    }
+
+    /** Returns the offset of the first line terminator that is not escaped, or {@code end}. Sees each byte once. */
+    abstract int findLineEnd(byte[] bytes, int start, int end);
+
+    /** Unescapes one field into {@link #field} and returns the offset of its delimiter, or {@code end}. */
+    abstract int readField(byte[] bytes, int start, int end);
+
+    @Override
+    final Object @Nullable [] decodeNextRow() {
+        byte[] bytes = buffer.array();
+        while (position < buffer.size()) {
+            if (hasEndMarker || (isAfterCarriageReturn && bytes[position] == '\n')) {
+                skipTerminator(bytes);
+                continue;
+            }
+            isAfterCarriageReturn = false;
+            int end = findLineEnd(bytes, position + scannedBytes, buffer.size());
+            if (end == buffer.size() && !isInputFinished) {
+                scannedBytes = end - position;
+                return null;
+            }
+            int start = lineNumber == 0 ? skipByteOrderMark(bytes, end) : position;
+            isAfterCarriageReturn = end < buffer.size() && bytes[end] == '\r';
+            position = Math.min(end + 1, buffer.size());
+            scannedBytes = 0;
+            lineNumber++;
+            hasEndMarker = end - start == 2 && bytes[start] == '\\' && bytes[start + 1] == '.';
+            boolean isHeader = lineNumber == 1 && options.hasHeader();
+            boolean isBlank = start == end && columns.size() > 1;
+            if (!hasEndMarker && !isHeader && !isBlank) {
+                return decodeLine(bytes, start, end);
+            }
+        }
+        return null;
+    }
+
+    private void skipTerminator(byte[] bytes) {
+        if (bytes[position] != '\n' && bytes[position] != '\r') {
+            throw createFormatError("received copy data after the end-of-copy marker");
+        }
+        isAfterCarriageReturn = false;
+        position++;
+    }
+
+    private int skipByteOrderMark(byte[] bytes, int lineEnd) {
+        int markEnd = position + BYTE_ORDER_MARK.length;
+        return markEnd <= lineEnd && Arrays.equals(bytes, position, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+                ? markEnd
+                : position;
+    }
+
+    private Object[] decodeLine(byte[] bytes, int start, int end) {
+        Object[] row = new Object[columns.size()];
+        int fieldStart = start;
+        for (int i = 0; i < row.length; i++) {
+            if (fieldStart > end) {
+                throw createFormatError(
+                        "missing data for column \"" + columns.get(i).name() + "\"");
+            }
+            field.reset();
+            int fieldEnd = readField(bytes, fieldStart, end);
+            if (!Arrays.equals(bytes, fieldStart, fieldEnd, nullMarker, 0, nullMarker.length)) {
+                row[i] = decodeField(i, field.array(), 0, field.size());
+            }
+            fieldStart = fieldEnd + 1;
+        }
+        if (fieldStart <= end) {
+            throw createFormatError("extra data after last expected column");
+        }
+        return row;
+    }
+}
