@@ -1,0 +1,182 @@
+package io.lockstep.protocol.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
+import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
+import io.lockstep.protocol.shard.ShardMessage.StreamRange;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed transactions of one shard, in order and exactly once. It reads from the leader, and from another
+ * replica when the latest cut proves that the current one has failed to send an entry.
+ */
+public final class ChangeSubscription {
+    private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+    private static final int MAX_BACKOFF_SHIFT = 4;
+    private static final long LEADER_RETRY_NANOS = SECONDS.toNanos(2);
+
+    private final ChangeStreamClient client;
+    private final ClusterView cluster;
+    private final long subscriptionId;
+    private final int shardId;
+    private final int windowBytes;
+    private final ArrayDeque<ChangeEntry> entries = new ArrayDeque<>();
+    private final Set<Integer> truncatedNodeIds = new HashSet<>();
+    private long receivedIndex;
+    private long bufferedBytes;
+    private int nodeId = -1;
+    private int epoch;
+    private long epochReceivedBytes;
+    private long grantedByteLimit;
+    private int consecutiveStallCount;
+    private long lastDemandNanos;
+    private long lastProgressNanos;
+    private int failedNodeId = -1;
+    private long lastFailoverNanos;
+    private boolean closed;
+
+    ChangeSubscription(
+            ChangeStreamClient client,
+            ClusterView cluster,
+            long subscriptionId,
+            int shardId,
+            long afterIndex,
+            int windowBytes) {
+        this.client = client;
+        this.cluster = cluster;
+        this.subscriptionId = subscriptionId;
+        this.shardId = shardId;
+        this.receivedIndex = afterIndex;
+        this.windowBytes = windowBytes;
+    }
+
+    /** Returns the index up to which every transaction has been polled or is buffered. */
+    public long receivedIndex() {
+        return receivedIndex;
+    }
+
+    /**
+     * Removes the next buffered transaction if its index is at most {@code throughIndex}. A cut may exceed the window,
+     * so poll without waiting for {@link #receivedIndex} to reach it.
+     */
+    public @Nullable ChangeEntry poll(long throughIndex) {
+        ChangeEntry entry = entries.peekFirst();
+        if (entry == null || entry.index() > throughIndex) {
+            return null;
+        }
+        entries.removeFirst();
+        bufferedBytes -= entry.payload().length;
+        if (computeByteLimit() - grantedByteLimit >= windowBytes / 2) {
+            sendDemand(computeByteLimit());
+        }
+        return entry;
+    }
+
+    /** Returns whether every reachable replica has discarded the entry after {@link #receivedIndex}. */
+    public boolean isTruncated() {
+        return !truncatedNodeIds.isEmpty()
+                && (consecutiveStallCount > 2 * MAX_BACKOFF_SHIFT
+                        || truncatedNodeIds.containsAll(ReplicaLocator.listReplicas(cluster, shardId)));
+    }
+
+    public void close() {
+        if (!closed) {
+            closed = true;
+            entries.clear();
+            sendDemand(-1);
+            client.remove(subscriptionId);
+        }
+    }
+
+    void connect(int newNodeId, long now) {
+        if (nodeId >= 0 && nodeId != newNodeId) {
+            sendDemand(-1);
+        }
+        nodeId = newNodeId;
+        epoch++;
+        epochReceivedBytes = 0;
+        lastProgressNanos = now;
+        lastDemandNanos = now;
+        sendDemand(computeByteLimit());
+    }
+
+    /** Returns whether the consumer has something new to look at. */
+    boolean accept(StreamRange range, long now) {
+        if (range.epoch() != epoch || range.afterIndex() < receivedIndex) {
+            return false;
+        }
+        if (range.afterIndex() > receivedIndex) {
+            connect(nodeId, now);
+            return false;
+        }
+        if (range.truncated()) {
+            truncatedNodeIds.add(nodeId);
+            return isTruncated();
+        }
+        boolean advanced = range.throughIndex() > receivedIndex;
+        if (advanced) {
+            append(range, now);
+        }
+        int leaderId = range.leaderId();
+        if (leaderId >= 0
+                && leaderId != nodeId
+                && (leaderId != failedNodeId || now - lastFailoverNanos > LEADER_RETRY_NANOS)) {
+            connect(leaderId, now);
+        }
+        return advanced;
+    }
+
+    private void append(StreamRange range, long now) {
+        for (ChangeEntry entry : range.entries()) {
+            entries.addLast(entry);
+            bufferedBytes += entry.payload().length;
+            epochReceivedBytes += entry.payload().length;
+        }
+        receivedIndex = range.throughIndex();
+        lastProgressNanos = now;
+        consecutiveStallCount = 0;
+        truncatedNodeIds.clear();
+    }
+
+    void checkTimeouts(long now) {
+        if (receivedIndex >= cluster.latestCut().indexes()[shardId] || epochReceivedBytes >= grantedByteLimit) {
+            lastProgressNanos = now;
+        }
+        if (now - lastProgressNanos > STALL_TIMEOUT_NANOS << Math.min(consecutiveStallCount, MAX_BACKOFF_SHIFT)) {
+            consecutiveStallCount++;
+            failedNodeId = nodeId;
+            lastFailoverNanos = now;
+            connect(ReplicaLocator.chooseNextReplica(cluster, shardId, nodeId), now);
+        } else if (now - lastDemandNanos > StreamDemands.LEASE_NANOS / 5) {
+            lastDemandNanos = now;
+            sendDemand(computeByteLimit());
+        }
+    }
+
+    private long computeByteLimit() {
+        return Math.max(0, epochReceivedBytes + windowBytes - bufferedBytes);
+    }
+
+    private void sendDemand(long byteLimit) {
+        grantedByteLimit = byteLimit;
+        Cut cut = cluster.latestCut();
+        client.send(
+                nodeId,
+                new StreamDemand(
+                        subscriptionId,
+                        shardId,
+                        epoch,
+                        receivedIndex,
+                        epochReceivedBytes,
+                        byteLimit,
+                        cut.terms()[shardId],
+                        cut.indexes()[shardId]));
+    }
+}

@@ -1,0 +1,83 @@
+package io.lockstep.protocol.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of a shard's log entry. Its first byte names the kind and version of the layout.
+ *
+ * <pre>
+ * catalog version  0x01, version (varint)
+ * transaction      0x02, request record (length-prefixed; read only by the shard), change*
+ * change           flags, storage id (varint), key, [before image], [after image] (each length-prefixed)
+ * </pre>
+ *
+ * An entry has at most one change per key. Images are {@link io.lockstep.storage.RowCodec} rows.
+ */
+public final class EntryFormat {
+    static final int HAS_BEFORE = 1;
+    static final int HAS_AFTER = 2;
+    static final int INDEX_ENTRY = 4;
+
+    private static final byte CATALOG_VERSION = 1;
+    private static final byte TRANSACTION = 2;
+
+    private EntryFormat() {}
+
+    public static byte[] encodeCatalogVersion(long version) {
+        ByteWriter output = new ByteWriter();
+        output.writeByte(CATALOG_VERSION);
+        output.writeVarLong(version);
+        return output.toByteArray();
+    }
+
+    public static boolean isCatalogVersion(byte[] payload) {
+        return payload.length > 0 && payload[0] == CATALOG_VERSION;
+    }
+
+    public static long decodeCatalogVersion(byte[] payload) {
+        return new ByteReader(payload, 1, payload.length - 1).readVarLong();
+    }
+
+    public static boolean isTransaction(byte[] payload) {
+        if (payload.length == 0 || payload[0] == CATALOG_VERSION) {
+            return false;
+        }
+        checkState(payload[0] == TRANSACTION, "unknown log entry kind %s", payload[0]);
+        return true;
+    }
+
+    public static void writeTransactionHeader(ByteWriter output, byte[] requestRecord) {
+        output.writeByte(TRANSACTION);
+        output.writeLengthPrefixed(requestRecord);
+    }
+
+    public static byte[] copyRequestRecord(byte[] payload) {
+        return new ByteReader(payload, 1, payload.length - 1).readLengthPrefixed();
+    }
+
+    /** Appends a change of a table row or, if {@code indexEntry}, of an entry in one of the table's local indexes. */
+    public static void writeChange(
+            ByteWriter output,
+            long storageId,
+            boolean indexEntry,
+            byte[] key,
+            int keyOffset,
+            byte @Nullable [] before,
+            byte @Nullable [] after) {
+        output.writeByte(
+                (before == null ? 0 : HAS_BEFORE) | (after == null ? 0 : HAS_AFTER) | (indexEntry ? INDEX_ENTRY : 0));
+        output.writeVarLong(storageId);
+        output.writeVarInt(key.length - keyOffset);
+        output.writeBytes(key, keyOffset, key.length - keyOffset);
+        if (before != null) {
+            output.writeLengthPrefixed(before);
+        }
+        if (after != null) {
+            output.writeLengthPrefixed(after);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.lockstep.protocol.shard;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What a request asks of a shard's leader. */
+public sealed interface Operation {
+    /**
+     * Runs statements, each of which sees and writes only the rows under {@code shardKeys}.
+     *
+     * @param transactionId 0 if the transaction ends with this request
+     * @param keptStatementCount -1 in a transaction's first request; otherwise its later statements are undone first
+     * @param shardKeys distinct and ascending, which is the order of locking
+     * @param plans the encoded plans of {@code calls}, or none if the node is believed to have them
+     */
+    record Execute(
+            Mode mode,
+            long transactionId,
+            int keptStatementCount,
+            List<byte[]> shardKeys,
+            List<Call> calls,
+            List<byte[]> plans,
+            StatementOptions options)
+            implements Operation {
+        Execute withPlans(List<byte[]> encodedPlans) {
+            return new Execute(mode, transactionId, keptStatementCount, shardKeys, calls, encodedPlans, options);
+        }
+    }
+
+    record Rollback(long transactionId) implements Operation {}
+
+    /** Returns a position that covers every write acknowledged before the request. */
+    record ReadPosition() implements Operation {}
+
+    /** Sent by other shards. Returns one row per key: an index at or after the row's insertion, or null if there is no such row. */
+    record FindRows(long catalogVersion, List<byte[]> storageKeys) implements Operation {}
+
+    /** A {@link ShardStatement} with its plan named by id. */
+    record Call(UUID planId, @Nullable Object[] parameters, byte @Nullable [] rows) {}
+
+    enum Mode {
+        /** Reads without a lock. */
+        READ,
+        /** Locks the shard keys and leaves the transaction open. */
+        CONTINUE,
+        /** Locks the shard keys and commits if every statement succeeds. */
+        COMMIT
+    }
+}

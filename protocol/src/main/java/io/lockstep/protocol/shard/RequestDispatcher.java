@@ -1,0 +1,270 @@
+package io.lockstep.protocol.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
+import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
+import io.lockstep.protocol.shard.ShardMessage.Request;
+import io.lockstep.protocol.shard.ShardMessage.Response;
+import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Finds leaders and retransmits requests until they are answered.
+ *
+ * <p>A request is valid in one term only, terms never decrease, and only a response in the current term is accepted.
+ * That leader knows whether an attempt in an earlier term committed and remembers its own answers, so a delayed attempt
+ * cannot commit after the client has been told that the request failed.
+ */
+final class RequestDispatcher {
+    private static final int NO_LEADER = -1;
+    private static final int MAX_SENT_PLAN_COUNT = 16_384;
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
+    private static final long PROBE_AFTER_NANOS = MILLISECONDS.toNanos(200);
+    private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(1);
+    private static final long RETRANSMIT_NANOS = MILLISECONDS.toNanos(500);
+    private static final long MAX_RETRANSMIT_NANOS = SECONDS.toNanos(4);
+    private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(10);
+
+    private record SentPlan(int nodeId, UUID planId) {}
+
+    private final ClusterView cluster;
+    private final Endpoint endpoint;
+    private final EventLoop loop;
+    private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
+    private final Set<SentPlan> sentPlans = new HashSet<>();
+    private long clientId;
+    private boolean tickScheduled;
+
+    RequestDispatcher(NodeRuntime runtime, int lane, ClusterView cluster) {
+        this.cluster = cluster;
+        this.loop = runtime.loop(lane);
+        this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
+    }
+
+    void submit(int shardId, Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
+        if (clientId == 0) {
+            clientId = loop.random().nextLong();
+        }
+        Route route = routes.get(shardId);
+        if (route == null) {
+            route = new Route(shardId);
+            routes.put(shardId, route);
+        }
+        route.add(operation, statements, callback);
+        scheduleTick();
+    }
+
+    private void onMessage(Address sender, Message message) {
+        switch (message) {
+            case Response response -> routes.get(response.result().shardId()).onResponse(response);
+            case LeaderStatus status -> routes.get(status.shardId()).onLeaderStatus(sender.nodeId(), status);
+            case UnknownPlan(int shardId, long sequence) -> routes.get(shardId).onUnknownPlan(sequence);
+            default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
+        }
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled) {
+            tickScheduled = true;
+            loop.schedule(TICK_NANOS, () -> {
+                tickScheduled = false;
+                List.copyOf(routes.values()).forEach(Route::checkTimeouts);
+            });
+        }
+    }
+
+    private static final class PendingRequest {
+        final long sequence;
+        final long knownIndex;
+        final long createdNanos;
+        final Operation operation;
+        final List<ShardStatement> statements;
+        final Consumer<ShardResult> callback;
+        int sendCount;
+        long retransmitNanos;
+
+        PendingRequest(
+                long sequence,
+                long knownIndex,
+                long createdNanos,
+                Operation operation,
+                List<ShardStatement> statements,
+                Consumer<ShardResult> callback) {
+            this.sequence = sequence;
+            this.knownIndex = knownIndex;
+            this.createdNanos = createdNanos;
+            this.operation = operation;
+            this.statements = List.copyOf(statements);
+            this.callback = callback;
+        }
+    }
+
+    /** The leader of one shard and the requests that await its answer. */
+    private final class Route {
+        private final int shardId;
+        private final Long2ObjectLinkedOpenHashMap<PendingRequest> pending = new Long2ObjectLinkedOpenHashMap<>();
+        private int leaderId = NO_LEADER;
+        private long term;
+        private long lastSequence;
+        private long knownIndex;
+        private long lastContactNanos = loop.nowNanos();
+        private long nextQueryNanos = lastContactNanos;
+
+        Route(int shardId) {
+            this.shardId = shardId;
+        }
+
+        void add(Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
+            long now = loop.nowNanos();
+            knownIndex = Math.max(knownIndex, cluster.latestCut().indexes()[shardId]);
+            PendingRequest request =
+                    new PendingRequest(++lastSequence, knownIndex, now, operation, statements, callback);
+            pending.put(request.sequence, request);
+            if (now - lastContactNanos > LEADER_TIMEOUT_NANOS && pending.size() == 1) {
+                // Sending to a node that died meanwhile would turn a certain failure into an unknown outcome.
+                leaderId = NO_LEADER;
+            }
+            if (leaderId == NO_LEADER) {
+                queryLeader(now);
+            } else {
+                send(request, now);
+            }
+        }
+
+        private void queryLeader(long now) {
+            if (now - nextQueryNanos >= 0) {
+                nextQueryNanos = now + TICK_NANOS;
+                for (int nodeId : ReplicaLocator.listReplicas(cluster, shardId)) {
+                    endpoint.send(Service.SHARD.addressOn(nodeId), new LeaderQuery(shardId));
+                }
+            }
+        }
+
+        private void send(PendingRequest request, long now) {
+            request.sendCount++;
+            request.retransmitNanos = now + Math.min(RETRANSMIT_NANOS * request.sendCount, MAX_RETRANSMIT_NANOS);
+            endpoint.send(
+                    Service.SHARD.addressOn(leaderId),
+                    new Request(
+                            shardId,
+                            term,
+                            clientId,
+                            request.sequence,
+                            pending.firstLongKey(),
+                            request.knownIndex,
+                            attachPlans(request)));
+        }
+
+        private Operation attachPlans(PendingRequest request) {
+            if (sentPlans.size() > MAX_SENT_PLAN_COUNT) {
+                sentPlans.clear();
+            }
+            boolean needsPlans = request.sendCount > 1;
+            for (ShardStatement statement : request.statements) {
+                needsPlans |=
+                        sentPlans.add(new SentPlan(leaderId, statement.plan().id()));
+            }
+            if (needsPlans && request.operation instanceof Operation.Execute execute) {
+                return execute.withPlans(request.statements.stream()
+                        .map(ShardStatement::plan)
+                        .distinct()
+                        .map(ShardPlan::encoded)
+                        .toList());
+            }
+            return request.operation;
+        }
+
+        void onResponse(Response response) {
+            PendingRequest request = response.term() == term ? pending.remove(response.sequence()) : null;
+            if (request != null) {
+                lastContactNanos = loop.nowNanos();
+                knownIndex = Math.max(knownIndex, response.result().index());
+                request.callback.accept(response.result());
+            }
+        }
+
+        void onUnknownPlan(long sequence) {
+            PendingRequest request = pending.get(sequence);
+            if (request != null && leaderId != NO_LEADER) {
+                send(request, loop.nowNanos());
+            }
+        }
+
+        void onLeaderStatus(int senderId, LeaderStatus status) {
+            long now = loop.nowNanos();
+            if (status.leaderId() != senderId) {
+                if (senderId == leaderId) {
+                    leaderId = NO_LEADER;
+                    queryLeader(now);
+                }
+            } else if (status.term() >= term) {
+                boolean newTerm = status.term() > term;
+                leaderId = senderId;
+                term = status.term();
+                lastContactNanos = now;
+                for (PendingRequest request : pending.values()) {
+                    if (newTerm || request.sendCount == 0) {
+                        send(request, now);
+                    }
+                }
+            }
+        }
+
+        void checkTimeouts() {
+            if (pending.isEmpty()) {
+                return;
+            }
+            scheduleTick();
+            long now = loop.nowNanos();
+            long oldestAgeNanos = now - pending.get(pending.firstLongKey()).createdNanos;
+            long silenceNanos = Math.min(oldestAgeNanos, now - lastContactNanos);
+            if (silenceNanos > LEADER_TIMEOUT_NANOS) {
+                leaderId = NO_LEADER;
+            }
+            if (leaderId == NO_LEADER || silenceNanos > PROBE_AFTER_NANOS) {
+                queryLeader(now);
+            }
+            if (oldestAgeNanos >= RETRANSMIT_NANOS) {
+                List.copyOf(pending.values()).forEach(request -> retransmitOrFail(request, now));
+            }
+        }
+
+        private void retransmitOrFail(PendingRequest request, long now) {
+            if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS) {
+                pending.remove(request.sequence);
+                request.callback.accept(ShardResult.ofError(shardId, createUnavailableError(request)));
+            } else if (leaderId != NO_LEADER && now - request.retransmitNanos >= 0) {
+                send(request, now);
+            }
+        }
+
+        private SqlError createUnavailableError(PendingRequest request) {
+            if (request.sendCount > 0
+                    && request.operation instanceof Operation.Execute execute
+                    && execute.mode() == Operation.Mode.COMMIT) {
+                return new SqlError(
+                        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                        "shard " + shardId + " lost its leader; the transaction may or may not have committed");
+            }
+            return new SqlError(SqlState.CANNOT_CONNECT_NOW, "shard " + shardId + " has no reachable leader");
+        }
+    }
+}

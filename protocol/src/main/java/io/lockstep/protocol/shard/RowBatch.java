@@ -1,0 +1,49 @@
+package io.lockstep.protocol.shard;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.PackedRows;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the parameter rows of one shard for {@link ShardClient#executeBatch}. */
+public final class RowBatch {
+    private static final int TARGET_BYTES = 64 << 10;
+
+    private final ByteWriter rows = new ByteWriter(1024);
+    private final Set<byte[]> shardKeys = new TreeSet<>(Arrays::compareUnsigned);
+    private byte[] lastShardKey = {};
+    private int rowCount;
+
+    public void add(byte[] shardKey, @Nullable Object[] row) {
+        if (!Arrays.equals(shardKey, lastShardKey)) {
+            shardKeys.add(shardKey);
+            lastShardKey = shardKey;
+        }
+        PackedRows.append(rows, row);
+        rowCount++;
+    }
+
+    public int rowCount() {
+        return rowCount;
+    }
+
+    public int sizeBytes() {
+        return rows.size();
+    }
+
+    /** Returns whether the batch is large enough to send. */
+    public boolean isFull() {
+        return rows.size() >= TARGET_BYTES;
+    }
+
+    byte[] toPackedRows() {
+        return rows.toByteArray();
+    }
+
+    List<byte[]> listShardKeys() {
+        return List.copyOf(shardKeys);
+    }
+}

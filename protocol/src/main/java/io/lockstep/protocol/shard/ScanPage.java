@@ -1,0 +1,18 @@
+package io.lockstep.protocol.shard;
+
+import io.lockstep.runtime.Message;
+import io.lockstep.storage.PackedRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive rows of a table on one shard, in primary key order.
+ *
+ * @param packedRows stored rows as {@link PackedRows}; one that predates an ADD COLUMN lacks that column
+ * @param nextKey the {@code fromKey} of the next page, or null after the last page
+ */
+public record ScanPage(byte[] packedRows, int rowCount, byte @Nullable [] nextKey) implements Message {
+    public List<@Nullable Object[]> decodeRows() {
+        return PackedRows.decode(packedRows);
+    }
+}

@@ -1,0 +1,92 @@
+package io.lockstep.protocol.shard;
+
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.shard.Operation.Mode;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to shard leaders, and retries them across leader changes without running any twice. Use it on the
+ * loop of its lane. Each callback runs once, never within the call. Shard keys are {@link KeyCodec#encodeValue} bytes.
+ *
+ * <p>If a shard has no leader for too long, a commit that was sent fails with 08007 and any other request with 57P03.
+ */
+public final class ShardClient {
+    private final ClusterView cluster;
+    private final RequestDispatcher dispatcher;
+    private long lastTransactionId;
+
+    public ShardClient(NodeRuntime runtime, int lane, ClusterView cluster) {
+        this.cluster = cluster;
+        this.dispatcher = new RequestDispatcher(runtime, lane, cluster);
+    }
+
+    public int shardOf(byte[] shardKey) {
+        return KeyCodec.partitionOf(shardKey, cluster.metadata().shardCount());
+    }
+
+    /** Locks {@code shardKey}, runs {@code statements} and commits, in one request. An error undoes all of them. */
+    public void execute(
+            byte[] shardKey,
+            List<ShardStatement> statements,
+            StatementOptions options,
+            Consumer<ShardResult> callback) {
+        submit(Mode.COMMIT, 0, -1, List.of(shardKey), statements, options, callback);
+    }
+
+    /** Runs queries on the rows under {@code shardKey}, linearizably and without a lock. */
+    public void read(
+            byte[] shardKey,
+            List<ShardStatement> statements,
+            StatementOptions options,
+            Consumer<ShardResult> callback) {
+        submit(Mode.READ, 0, -1, List.of(shardKey), statements, options, callback);
+    }
+
+    /** Returns an interactive transaction. Its first request takes the lock. */
+    public ShardTransaction begin(byte[] shardKey) {
+        return new ShardTransaction(this, ++lastTransactionId, shardKey);
+    }
+
+    /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
+    public void executeBatch(
+            ShardPlan plan,
+            @Nullable Object[] parameters,
+            RowBatch batch,
+            StatementOptions options,
+            Consumer<ShardResult> callback) {
+        List<ShardStatement> statements = List.of(new ShardStatement(plan, parameters, batch.toPackedRows()));
+        submit(Mode.COMMIT, 0, -1, batch.listShardKeys(), statements, options, callback);
+    }
+
+    /** Gets an index that covers every write that the shard acknowledged before this call. */
+    public void readPosition(int shardId, Consumer<ShardResult> callback) {
+        submit(shardId, new Operation.ReadPosition(), callback);
+    }
+
+    /** Sends an operation that names no plan. */
+    public void submit(int shardId, Operation operation, Consumer<ShardResult> callback) {
+        dispatcher.submit(shardId, operation, List.of(), callback);
+    }
+
+    void submit(
+            Mode mode,
+            long transactionId,
+            int keptStatementCount,
+            List<byte[]> shardKeys,
+            List<ShardStatement> statements,
+            StatementOptions options,
+            Consumer<ShardResult> callback) {
+        List<Operation.Call> calls = new ArrayList<>(statements.size());
+        for (ShardStatement statement : statements) {
+            calls.add(new Operation.Call(statement.plan().id(), statement.parameters(), statement.rows()));
+        }
+        Operation operation =
+                new Operation.Execute(mode, transactionId, keptStatementCount, shardKeys, calls, List.of(), options);
+        dispatcher.submit(shardOf(shardKeys.getFirst()), operation, statements, callback);
+    }
+}

@@ -1,0 +1,87 @@
+package io.lockstep.protocol.shard;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.Message;
+import java.util.List;
+
+/** The messages between a shard replica and its clients. */
+public sealed interface ShardMessage extends Message {
+    /** Asks a replica who leads. Requests are sent only to a node that has answered this as the leader. */
+    record LeaderQuery(int shardId) implements ShardMessage {}
+
+    /** Answers a {@link LeaderQuery}, or a {@link Request} for a term that the sender does not lead. */
+    record LeaderStatus(int shardId, int leaderId, long term) implements ShardMessage {}
+
+    /**
+     * An operation for the leader of {@code term}. It runs at most once, however often and in whatever terms it is sent.
+     *
+     * @param lowestPendingSequence the client has finished with all its lower sequences on this shard
+     * @param knownIndex an index that was committed before the request was first sent
+     */
+    record Request(
+            int shardId,
+            long term,
+            long clientId,
+            long sequence,
+            long lowestPendingSequence,
+            long knownIndex,
+            Operation operation)
+            implements ShardMessage {}
+
+    record Response(long term, long sequence, ShardResult result) implements ShardMessage {}
+
+    /** Asks the client to send the request again with its plans. */
+    record UnknownPlan(int shardId, long sequence) implements ShardMessage {}
+
+    /** Asks any replica for rows in {@code [fromKey, toKey)} as of the committed entry {@code (term, index)}. */
+    record ScanRequest(int shardId, long term, long index, long storageId, byte[] fromKey, byte[] toKey, int maxBytes)
+            implements ShardMessage {}
+
+    /** Refuses a scan, for good if the replica has {@code expired} the position. */
+    record ScanRefusal(boolean expired) implements ShardMessage {}
+
+    /** Keeps the positions of a cut, indexed by shard, scannable on a node until {@link #LEASE_NANOS} pass. */
+    record PinPositions(long[] terms, long[] indexes) implements ShardMessage {
+        public static final long LEASE_NANOS = SECONDS.toNanos(30);
+    }
+
+    /** Starts, extends or ends subscriptions. Each expires unless it is repeated within {@link #LEASE_NANOS}. */
+    record StreamDemands(List<StreamDemand> demands) implements ShardMessage {
+        public static final long LEASE_NANOS = SECONDS.toNanos(5);
+    }
+
+    /**
+     * The state of one subscription.
+     *
+     * @param epoch a higher value restarts the stream after {@code receivedIndex}
+     * @param byteLimit the replica sends while it has sent fewer bytes in this epoch; negative to unsubscribe
+     * @param cutTerm with {@code cutIndex}, a position that is known to be committed
+     */
+    record StreamDemand(
+            long subscriptionId,
+            int shardId,
+            int epoch,
+            long receivedIndex,
+            long receivedBytes,
+            long byteLimit,
+            long cutTerm,
+            long cutIndex) {}
+
+    /** What one loop iteration produced for one subscriber. */
+    record StreamRanges(List<StreamRange> ranges) implements ShardMessage {}
+
+    /**
+     * The transactions in {@code (afterIndex, throughIndex]}.
+     *
+     * @param truncated whether the replica has discarded the entry after {@code throughIndex}
+     */
+    record StreamRange(
+            long subscriptionId,
+            int epoch,
+            long afterIndex,
+            long throughIndex,
+            List<ChangeEntry> entries,
+            int leaderId,
+            boolean truncated) {}
+}

@@ -1,0 +1,85 @@
+package io.lockstep.protocol.shard;
+
+import com.google.common.hash.Hashing;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.plan.WritePlan;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A plan prepared for shards, which cache it by its content hash. Immutable; keep it with the prepared statement. */
+public final class ShardPlan {
+    private static final Codec<Definition> CODEC = Codec.of(Definition.class);
+
+    /**
+     * A write or a query, with all the schema that it needs.
+     *
+     * @param tables the result of {@link #listRelatedTables}
+     */
+    public record Definition(
+            long catalogVersion,
+            List<Table> tables,
+            @Nullable WritePlan write,
+            @Nullable ScanQuery query) {}
+
+    private final byte[] encoded;
+    private final UUID id;
+
+    private ShardPlan(Definition definition) {
+        this.encoded = CODEC.encode(definition);
+        this.id = computeId(encoded);
+    }
+
+    public static ShardPlan ofWrite(Catalog catalog, WritePlan write) {
+        return new ShardPlan(
+                new Definition(catalog.version(), listRelatedTables(catalog, write.tableId()), write, null));
+    }
+
+    /** Prepares a query of one table. It returns only rows under the request's shard key value. */
+    public static ShardPlan ofQuery(Catalog catalog, ScanQuery query) {
+        int tableId = ((Plan.TableScan) query.scan()).table().id();
+        return new ShardPlan(new Definition(catalog.version(), listRelatedTables(catalog, tableId), null, query));
+    }
+
+    /** Returns a table, then the tables that reference it directly or indirectly, then the parents of all these. */
+    public static List<Table> listRelatedTables(Catalog catalog, int tableId) {
+        List<Table> tables = new ArrayList<>(List.of(catalog.getTable(tableId)));
+        Set<Integer> tableIds = new LinkedHashSet<>(List.of(tableId));
+        for (int index = 0; index < tables.size(); index++) {
+            int parentId = tables.get(index).id();
+            for (Table table : catalog.tables()) {
+                if (table.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parentId)
+                        && tableIds.add(table.id())) {
+                    tables.add(table);
+                }
+            }
+        }
+        tables.forEach(table -> table.foreignKeys().forEach(key -> tableIds.add(key.parentTableId())));
+        return tableIds.stream().map(catalog::getTable).toList();
+    }
+
+    public static Definition decode(byte[] encoded) {
+        return CODEC.decode(encoded);
+    }
+
+    public static UUID computeId(byte[] encoded) {
+        ByteBuffer digest = ByteBuffer.wrap(Hashing.sha256().hashBytes(encoded).asBytes());
+        return new UUID(digest.getLong(), digest.getLong());
+    }
+
+    UUID id() {
+        return id;
+    }
+
+    byte[] encoded() {
+        return encoded;
+    }
+}

@@ -1,0 +1,161 @@
+package io.lockstep.protocol.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardMessage.PinPositions;
+import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
+import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.KeyCodec;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Reads tables as of a cut from any replica, with failover. Equal arguments give equal pages on every replica. Use it
+ * on the loop of its lane.
+ */
+public final class ShardScanner {
+    public static final int DEFAULT_PAGE_BYTES = 256 << 10;
+
+    private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+    private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(20);
+
+    private final ClusterView cluster;
+    private final RpcEndpoint rpc;
+    private final EventLoop loop;
+    /** The replica that served each shard last, and so probably has the position pinned. */
+    private final Int2IntMap preferredNodeIds = new Int2IntOpenHashMap();
+
+    public ShardScanner(NodeRuntime runtime, int lane, ClusterView cluster) {
+        this.cluster = cluster;
+        this.rpc = RpcEndpoint.bindClient(runtime.network(), lane);
+        this.loop = runtime.loop(lane);
+        preferredNodeIds.defaultReturnValue(runtime.nodeId());
+    }
+
+    /** Reads one page of a whole table. The first page has an empty {@code fromKey}. */
+    public Cancellable scan(
+            Cut cut,
+            int shardId,
+            long storageId,
+            byte[] fromKey,
+            Consumer<ScanPage> onPage,
+            Consumer<SqlError> onError) {
+        return scan(
+                cut, shardId, storageId, fromKey, KeyCodec.prefixEnd(new byte[0]), DEFAULT_PAGE_BYTES, onPage, onError);
+    }
+
+    /**
+     * Reads about {@code maxBytes} of the rows whose {@link KeyCodec} primary keys are in {@code [fromKey, toKey)}.
+     *
+     * @param onError receives 72000 if no replica can reconstruct the cut any more, or 57P03 if none is available
+     */
+    public Cancellable scan(
+            Cut cut,
+            int shardId,
+            long storageId,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxBytes,
+            Consumer<ScanPage> onPage,
+            Consumer<SqlError> onError) {
+        ScanRequest request = new ScanRequest(
+                shardId, cut.terms()[shardId], cut.indexes()[shardId], storageId, fromKey, toKey, maxBytes);
+        PageFetch fetch = new PageFetch(request, onPage, onError);
+        fetch.send();
+        return () -> fetch.attempt.cancel();
+    }
+
+    /** Keeps {@code cut} scannable on every replica until cancelled. Without it a busy shard keeps a cut for seconds. */
+    public Cancellable pin(Cut cut) {
+        PinRenewal renewal = new PinRenewal(new PinPositions(cut.terms(), cut.indexes()));
+        renewal.renew();
+        return () -> renewal.timer.cancel();
+    }
+
+    private final class PinRenewal {
+        private final PinPositions message;
+        private Cancellable timer = Cancellable.NONE;
+
+        PinRenewal(PinPositions message) {
+            this.message = message;
+        }
+
+        void renew() {
+            Set<Integer> nodeIds = new TreeSet<>();
+            for (int shardId = 0; shardId < message.indexes().length; shardId++) {
+                nodeIds.addAll(ReplicaLocator.listReplicas(cluster, shardId));
+            }
+            nodeIds.forEach(nodeId -> rpc.endpoint().send(Service.SHARD.addressOn(nodeId), message));
+            timer = loop.schedule(PinPositions.LEASE_NANOS / 4, this::renew);
+        }
+    }
+
+    private final class PageFetch {
+        private final ScanRequest request;
+        private final Consumer<ScanPage> onPage;
+        private final Consumer<SqlError> onError;
+        private final long startNanos = loop.nowNanos();
+        private final Set<Integer> expiredNodeIds = new HashSet<>();
+        private Cancellable attempt = Cancellable.NONE;
+        private int nodeId;
+
+        PageFetch(ScanRequest request, Consumer<ScanPage> onPage, Consumer<SqlError> onError) {
+            this.request = request;
+            this.onPage = onPage;
+            this.onError = onError;
+            this.nodeId =
+                    ReplicaLocator.chooseReplica(cluster, request.shardId(), preferredNodeIds.get(request.shardId()));
+        }
+
+        void send() {
+            attempt = rpc.call(
+                    Service.SHARD.addressOn(nodeId), request, ATTEMPT_TIMEOUT_NANOS, this::onResponse, this::failOver);
+        }
+
+        private void onResponse(Message response) {
+            if (response instanceof ScanPage page) {
+                preferredNodeIds.put(request.shardId(), nodeId);
+                onPage.accept(page);
+                return;
+            }
+            if (((ScanRefusal) response).expired()) {
+                expiredNodeIds.add(nodeId);
+            }
+            failOver();
+        }
+
+        private void failOver() {
+            int shardId = request.shardId();
+            boolean timedOut = loop.nowNanos() - startNanos > UNAVAILABLE_AFTER_NANOS;
+            if (expiredNodeIds.containsAll(ReplicaLocator.listReplicas(cluster, shardId))
+                    || (timedOut && !expiredNodeIds.isEmpty())) {
+                onError.accept(new SqlError(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        "snapshot too old: shard " + shardId + " no longer has its state at index " + request.index()));
+            } else if (timedOut) {
+                onError.accept(new SqlError(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "shard " + shardId + " has no reachable replica at index " + request.index()));
+            } else {
+                nodeId = ReplicaLocator.chooseNextReplica(cluster, shardId, nodeId);
+                attempt = loop.schedule(RETRY_DELAY_NANOS, this::send);
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.lockstep.protocol.shard;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.PackedRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The number of rows that a statement returned or affected, and its result or RETURNING rows in packed form. */
+public record StatementResult(long rowCount, byte[] packedRows) {
+    public static StatementResult ofRows(List<@Nullable Object[]> rows) {
+        ByteWriter output = new ByteWriter();
+        rows.forEach(row -> PackedRows.append(output, row));
+        return new StatementResult(rows.size(), output.toByteArray());
+    }
+
+    public List<@Nullable Object[]> decodeRows() {
+        return PackedRows.decode(packedRows);
+    }
+}
