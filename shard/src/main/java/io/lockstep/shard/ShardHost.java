@@ -1,0 +1,205 @@
+package io.lockstep.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
+import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
+import io.lockstep.protocol.shard.ShardMessage.PinPositions;
+import io.lockstep.protocol.shard.ShardMessage.Request;
+import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
+import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
+import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.shard.leader.LeaderServices;
+import io.lockstep.shard.scan.UndoBudget;
+import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.ShardStore;
+import io.lockstep.shard.state.StateWriter;
+import io.lockstep.shard.stream.StreamOutbox;
+import io.lockstep.storage.StateStoreFactory;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The shard role of one node: hosts the replicas that the controller places here, and routes messages to them. */
+public final class ShardHost implements AutoCloseable {
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
+
+    private final EventLoop loop;
+    private final ReplicationHost replication;
+    private final StatusReporter reporter;
+    private final ShardReplica.Context context;
+    private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectOpenHashMap<>();
+    private final List<ShardReplica> advancedReplicas = new ArrayList<>();
+    private boolean corruptStoresDeleted;
+    private volatile boolean started;
+
+    /**
+     * Opens the state store, which blocks, and starts the role on its loop.
+     *
+     * @param memoryBytes the heap budget for caches, unwritten entries, active requests and before images of scans
+     */
+    public ShardHost(
+            NodeRuntime runtime,
+            ReplicationHost replication,
+            StateStoreFactory stores,
+            ClusterView cluster,
+            StatusReporter reporter,
+            long memoryBytes) {
+        this.loop = runtime.loop(Service.SHARD.lane());
+        this.replication = replication;
+        this.reporter = reporter;
+        ShardStore store = new ShardStore(runtime, stores);
+        StateWriter writer = new StateWriter(loop, store, memoryBytes / 8, new WriteListener());
+        Endpoint endpoint = RpcEndpoint.bind(
+                        runtime.network(), Service.SHARD.addressOn(runtime.nodeId()), this::onMessage)
+                .endpoint();
+        LeaderServices leaderServices = new LeaderServices(
+                runtime, endpoint, cluster, store, replication::hasWriteCapacity, memoryBytes * 5 / 8);
+        this.context = new ShardReplica.Context(
+                runtime.nodeId(),
+                endpoint,
+                cluster,
+                store,
+                writer,
+                leaderServices,
+                new StreamOutbox(endpoint),
+                new UndoBudget(memoryBytes / 4),
+                this::schedulePublish);
+        reporter.addCaughtUpCondition(this::isCaughtUp);
+        loop.execute(this::start);
+    }
+
+    /** Returns whether every replica placed here has caught up. Thread-safe. */
+    public boolean isCaughtUp() {
+        return started && replication.isCaughtUp();
+    }
+
+    private void start() {
+        context.cluster().addMetadataListener(loop, this::followMetadata);
+        onTick();
+        started = true;
+    }
+
+    private void onMessage(Address sender, Message message, Consumer<Message> responder) {
+        if (!started) {
+            return;
+        }
+        switch (message) {
+            case Request request ->
+                findReplica(request.shardId())
+                        .ifPresentOrElse(
+                                replica -> replica.onRequest(sender, request),
+                                () -> context.endpoint()
+                                        .send(
+                                                sender,
+                                                new LeaderStatus(request.shardId(), ReplicatedGroup.NO_LEADER, 0)));
+            case LeaderQuery(int shardId) ->
+                findReplica(shardId).ifPresent(replica -> replica.sendLeaderStatus(sender));
+            case ScanRequest request ->
+                findReplica(request.shardId())
+                        .ifPresentOrElse(
+                                replica -> replica.scans().scan(request, responder),
+                                () -> responder.accept(new ScanRefusal(false)));
+            case PinPositions(long[] terms, long[] indexes) ->
+                replicas.forEach(
+                        (shardId, replica) -> replica.scans().pin(new LogPosition(terms[shardId], indexes[shardId])));
+            case StreamDemands(List<StreamDemand> demands) ->
+                demands.forEach(demand -> findReplica(demand.shardId())
+                        .ifPresent(replica -> replica.stream().onDemand(sender, demand)));
+            default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
+        }
+    }
+
+    private Optional<ShardReplica> findReplica(int shardId) {
+        return Optional.ofNullable(replicas.get(shardId));
+    }
+
+    private void schedulePublish(ShardReplica replica) {
+        if (advancedReplicas.isEmpty()) {
+            loop.executeAfterEvents(this::publish);
+        }
+        advancedReplicas.add(replica);
+    }
+
+    /** Sends entries before positions, so that a projector usually has a cut's entries when the cut arrives. */
+    private void publish() {
+        advancedReplicas.forEach(ShardReplica::sendCommittedEntries);
+        context.outbox().flush();
+        advancedReplicas.forEach(replica -> replica.reportPosition(reporter));
+        advancedReplicas.clear();
+    }
+
+    private void followMetadata() {
+        ClusterMetadata metadata = context.cluster().metadata();
+        Set<Integer> storedShardIds = new HashSet<>(replication.listStoredGroupIds());
+        storedShardIds.addAll(context.store().listLoadedShardIds());
+        for (GroupPlacement placement : metadata.shards()) {
+            int shardId = placement.groupId();
+            if (placement.hostNodeIds().contains(context.nodeId())) {
+                if (!replicas.containsKey(shardId)) {
+                    replicas.put(shardId, new ShardReplica(context, replication, placement));
+                }
+                replicas.get(shardId).advanceCatalog(metadata.catalog().version());
+            } else if (replicas.containsKey(shardId) || storedShardIds.contains(shardId)) {
+                removeReplica(shardId);
+            }
+        }
+    }
+
+    private void removeReplica(int shardId) {
+        replication.removeGroup(shardId);
+        findReplica(shardId).ifPresent(ShardReplica::close);
+        replicas.remove(shardId);
+        context.store().takeState(shardId);
+        context.writer().deleteShard(shardId);
+    }
+
+    private void onTick() {
+        followMetadata();
+        replicas.values().forEach(replica -> replica.onTick(context.cluster().metadata()));
+
+        if (!corruptStoresDeleted && replicas.values().stream().allMatch(ShardReplica::isCaughtUp)) {
+            corruptStoresDeleted = true;
+            context.store().deleteCorruptGenerations(loop);
+        }
+        loop.schedule(TICK_NANOS, this::onTick);
+    }
+
+    /** Closes the state store. Stop the event loops first. */
+    @Override
+    public void close() {
+        context.store().close();
+    }
+
+    private final class WriteListener implements StateWriter.Listener {
+        @Override
+        public void onWritten(ReplicaState state) {
+            findReplica(state.shardId()).ifPresent(ShardReplica::onWritten);
+        }
+
+        @Override
+        public void onDurable(ReplicaState state, long index) {
+            findReplica(state.shardId()).ifPresent(replica -> replica.onDurable(state, index));
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package io.lockstep.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
+import io.lockstep.protocol.shard.ShardMessage.Request;
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.replication.SnapshotReader;
+import io.lockstep.replication.SnapshotWriter;
+import io.lockstep.replication.StateMachine;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.shard.leader.LeaderServices;
+import io.lockstep.shard.leader.ResponseCache;
+import io.lockstep.shard.leader.ShardLeader;
+import io.lockstep.shard.scan.ScanService;
+import io.lockstep.shard.scan.UndoBudget;
+import io.lockstep.shard.state.DroppedDataCleaner;
+import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.ShardStore;
+import io.lockstep.shard.state.SnapshotExport;
+import io.lockstep.shard.state.SnapshotImport;
+import io.lockstep.shard.state.StateWriter;
+import io.lockstep.shard.stream.ChangeStream;
+import io.lockstep.shard.stream.StreamOutbox;
+import io.lockstep.sql.catalog.Catalog;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of one shard: connects its Raft group to its state, its streams, its scans and, at times, its leader. */
+final class ShardReplica implements StateMachine {
+    /** The log is kept for this many ticks, so that a recent cut can be scanned without having been pinned. */
+    private static final int RETAINED_TICK_COUNT = 60;
+
+    /** What the replicas of a node share. */
+    record Context(
+            int nodeId,
+            Endpoint endpoint,
+            ClusterView cluster,
+            ShardStore store,
+            StateWriter writer,
+            LeaderServices leaderServices,
+            StreamOutbox outbox,
+            UndoBudget undoBudget,
+            Consumer<ShardReplica> publishScheduler) {}
+
+    private final Context context;
+    private final int shardId;
+    private final ReplicatedGroup group;
+    private final ChangeStream stream;
+    private final ScanService scans;
+    private final ArrayDeque<Long> appliedIndexByTick = new ArrayDeque<>();
+    private ReplicaState state;
+    private @Nullable ShardLeader leader;
+    private final ResponseCache responses = new ResponseCache();
+    private boolean publishScheduled;
+    private long cleanedCatalogVersion;
+    private boolean cleanupScheduled;
+
+    ShardReplica(Context context, ReplicationHost replication, GroupPlacement placement) {
+        EventLoop loop = context.endpoint().loop();
+        this.context = context;
+        this.shardId = placement.groupId();
+        this.state = context.store().takeState(shardId);
+        this.group = replication.addGroup(shardId, placement.voters(), state.appliedPosition(), this);
+        this.stream = new ChangeStream(loop, group, context.outbox()::add);
+        this.scans = new ScanService(loop, context.store(), context.writer(), context.undoBudget(), group, () -> state);
+        group.setRetentionIndex(1);
+    }
+
+    ChangeStream stream() {
+        return stream;
+    }
+
+    ScanService scans() {
+        return scans;
+    }
+
+    boolean isCaughtUp() {
+        return group.isCaughtUp();
+    }
+
+    void onRequest(Address sender, Request request) {
+        if (leader != null && leader.term() == request.term()) {
+            leader.onRequest(sender, request);
+        } else {
+            sendLeaderStatus(sender);
+        }
+    }
+
+    void sendLeaderStatus(Address client) {
+        boolean notReady = leader == null && group.leaderId() == context.nodeId();
+        context.endpoint()
+                .send(
+                        client,
+                        new LeaderStatus(
+                                shardId, notReady ? ReplicatedGroup.NO_LEADER : group.leaderId(), group.term()));
+    }
+
+    @Override
+    public void apply(LogEntry entry) {
+        state.apply(entry);
+        context.writer().markDirty(state, entry.payload().length);
+        if (leader != null) {
+            leader.onApplied();
+        }
+        schedulePublish();
+    }
+
+    @Override
+    public boolean canApply() {
+        return context.writer().hasCapacity();
+    }
+
+    private void schedulePublish() {
+        if (!publishScheduled) {
+            publishScheduled = true;
+            context.publishScheduler().accept(this);
+        }
+    }
+
+    void sendCommittedEntries() {
+        publishScheduled = false;
+        stream.sendCommitted();
+    }
+
+    void reportPosition(StatusReporter reporter) {
+        if (leader != null) {
+            LogPosition position = state.appliedPosition();
+            reporter.reportCommit(shardId, position.term(), position.index(), state.catalogVersion());
+        }
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+        leader = new ShardLeader(context.leaderServices(), group, state, term, responses);
+        leader.advanceCatalog(context.cluster().metadata().catalog().version());
+        schedulePublish();
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        if (leader != null) {
+            leader.close();
+            leader = null;
+        }
+    }
+
+    @Override
+    public SnapshotReader openSnapshot() {
+        return new SnapshotExport(context.endpoint().loop(), context.store(), context.writer(), state);
+    }
+
+    @Override
+    public SnapshotWriter installSnapshot(LogPosition position) {
+        state = new ReplicaState(shardId);
+        return new SnapshotImport(context.store(), context.writer(), shardId, installed -> {
+            checkState(
+                    installed.appliedPosition().equals(position),
+                    "snapshot at %s was announced as %s",
+                    installed.appliedPosition(),
+                    position);
+            state = installed;
+        });
+    }
+
+    void onWritten() {
+        if (leader != null) {
+            leader.onWritten();
+        }
+    }
+
+    void onDurable(ReplicaState durableState, long index) {
+        if (durableState.equals(state)) {
+            group.setDurableAppliedIndex(index);
+        }
+    }
+
+    void advanceCatalog(long version) {
+        if (leader != null) {
+            leader.advanceCatalog(version);
+        }
+    }
+
+    void onTick(ClusterMetadata metadata) {
+        stream.removeExpiredSubscribers();
+        scans.removeExpiredPins();
+        if (leader != null) {
+            leader.abortIdleTransactions();
+        }
+        scheduleCleanup(metadata.catalog());
+        appliedIndexByTick.addLast(state.appliedPosition().index());
+        if (appliedIndexByTick.size() > RETAINED_TICK_COUNT) {
+            group.setRetentionIndex(Math.min(
+                            appliedIndexByTick.removeFirst(),
+                            metadata.retainedCut().index(shardId))
+                    + 1);
+        }
+    }
+
+    private void scheduleCleanup(Catalog catalog) {
+        if (!cleanupScheduled
+                && catalog.version() == state.catalogVersion()
+                && catalog.version() > cleanedCatalogVersion) {
+            cleanupScheduled = true;
+            cleanedCatalogVersion = catalog.version();
+            new DroppedDataCleaner(context.endpoint().loop(), context.store(), context.writer())
+                    .schedule(shardId, catalog, () -> cleanupScheduled = false);
+        }
+    }
+
+    void close() {
+        onLeadershipLost();
+        stream.close();
+        scans.close();
+    }
+}

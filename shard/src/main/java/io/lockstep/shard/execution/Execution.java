@@ -1,0 +1,142 @@
+package io.lockstep.shard.execution;
+
+import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.StatementOptions;
+import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the statements of one request against a transaction's write set. It touches nothing else that is mutable, so it
+ * can run on any thread. A failed statement is undone and ends the run.
+ */
+public final class Execution {
+    private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
+
+    private final int shardId;
+    private final int shardCount;
+    private final Operation.Execute operation;
+    private final List<CompiledPlan> plans;
+    private final WriteSet writeSet;
+    private final RandomGenerator random;
+    private final int firstStatementIndex;
+    private final List<StatementResult> results = new ArrayList<>();
+    private final List<RemoteReference> remoteReferences = new ArrayList<>();
+    private @Nullable SqlError error;
+    private long resultBytes;
+
+    public Execution(
+            int shardId,
+            int shardCount,
+            Operation.Execute operation,
+            List<CompiledPlan> plans,
+            WriteSet writeSet,
+            long randomSeed) {
+        this.shardId = shardId;
+        this.shardCount = shardCount;
+        this.operation = operation;
+        this.plans = plans;
+        this.writeSet = writeSet;
+        this.random = new SplittableRandom(randomSeed);
+        this.firstStatementIndex = writeSet.statementCount();
+    }
+
+    /**
+     * Runs all statements from the first.
+     *
+     * @return false if {@code source} threw {@link WouldBlockException}, in which case run it again on another source
+     */
+    public boolean run(RowSource source) {
+        truncate(0);
+        resultBytes = 0;
+        RowSource rows = writeSet.applyTo(source);
+        try {
+            for (int index = 0; index < plans.size(); index++) {
+                StatementContext context = new StatementContext(this, rows);
+                writeSet.startStatement();
+                plans.get(index).run(operation.calls().get(index), context);
+                results.add(context.toResult());
+            }
+        } catch (WouldBlockException e) {
+            return false;
+        } catch (SqlException e) {
+            failAt(results.size(), e.error());
+        } catch (StorageException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Only the write set has changed, so a defect in one statement need not stop the node.
+            LOG.error("Statement {} of a request on shard {} failed", results.size(), shardId, e);
+            failAt(
+                    results.size(),
+                    new SqlError(SqlState.INTERNAL_ERROR, "internal error on shard " + shardId + ": " + e));
+        }
+        return true;
+    }
+
+    /** Undoes the request's statements from {@code statementIndex} on, and makes that one fail with {@code cause}. */
+    public void failAt(int statementIndex, SqlError cause) {
+        truncate(statementIndex);
+        error = cause;
+    }
+
+    private void truncate(int statementCount) {
+        writeSet.rollbackTo(firstStatementIndex + statementCount);
+        while (results.size() > statementCount) {
+            results.removeLast();
+        }
+        while (!remoteReferences.isEmpty() && remoteReferences.getLast().statementIndex() >= statementCount) {
+            remoteReferences.removeLast();
+        }
+    }
+
+    public List<StatementResult> results() {
+        return results;
+    }
+
+    public @Nullable SqlError error() {
+        return error;
+    }
+
+    /** Returns the parent rows on other shards that the successful statements need, in statement order. */
+    public List<RemoteReference> remoteReferences() {
+        return remoteReferences;
+    }
+
+    void addResultBytes(int byteCount) {
+        resultBytes += byteCount;
+        SizeLimit.RESULT.check(resultBytes);
+    }
+
+    int shardId() {
+        return shardId;
+    }
+
+    int shardCount() {
+        return shardCount;
+    }
+
+    List<byte[]> shardKeys() {
+        return operation.shardKeys();
+    }
+
+    StatementOptions options() {
+        return operation.options();
+    }
+
+    WriteSet writeSet() {
+        return writeSet;
+    }
+
+    RandomGenerator random() {
+        return random;
+    }
+}

@@ -1,0 +1,91 @@
+package io.lockstep.shard.execution;
+
+import io.lockstep.protocol.shard.Operation;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.storage.KeyCodec;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a SELECT of one table under one shard key value. */
+final class QueryRunner implements CompiledPlan.Runner {
+    private static final Object[] NO_ROW = {};
+
+    private final RowFinder finder;
+    private final List<SortKey> order;
+    private final @Nullable Evaluator limit;
+    private final @Nullable Evaluator offset;
+    private final Evaluator[] outputs;
+
+    QueryRunner(CompiledTable table, ScanQuery query) {
+        this.finder = new RowFinder(table, query.filter(), query.order());
+        this.order = query.order();
+        this.limit = query.limit() == null ? null : ExpressionCompiler.compile(query.limit());
+        this.offset = query.offset() == null ? null : ExpressionCompiler.compile(query.offset());
+        this.outputs = ExpressionCompiler.compileAll(query.outputs());
+    }
+
+    @Override
+    public void run(Operation.Call call, StatementContext context) {
+        context.setParameters(call.parameters());
+        context.setShardKey(context.execution().shardKeys().getFirst());
+        long maxRowCount =
+                evaluateCount(limit, Long.MAX_VALUE, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, context);
+        long[] rowNumber = {
+            -evaluateCount(offset, 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, context)
+        };
+        if (maxRowCount == 0) {
+            return;
+        }
+        findInOrder(context, row -> {
+            if (++rowNumber[0] > 0) {
+                context.countRow();
+                context.addResultRow(outputs, row.values());
+            }
+            return rowNumber[0] < maxRowCount;
+        });
+    }
+
+    private void findInOrder(StatementContext context, Predicate<TableRow> visitor) {
+        if (finder.isOrdered(context)) {
+            finder.find(context, visitor);
+            return;
+        }
+        Map<byte[], TableRow> sorted = new TreeMap<>(Arrays::compareUnsigned);
+        for (TableRow row : finder.findAll(context)) {
+            ByteWriter sortKey = new ByteWriter();
+            order.forEach(key ->
+                    KeyCodec.writeValue(sortKey, row.values()[key.column()], key.descending(), key.nullsFirst()));
+            sortKey.writeBytes(row.key().bytes());
+            sorted.put(sortKey.toByteArray(), row);
+        }
+        for (TableRow row : sorted.values()) {
+            if (!visitor.test(row)) {
+                return;
+            }
+        }
+    }
+
+    private static long evaluateCount(
+            @Nullable Evaluator expression,
+            long defaultCount,
+            String clause,
+            String sqlState,
+            StatementContext context) {
+        long count =
+                expression != null && expression.evaluate(NO_ROW, context) instanceof Long value ? value : defaultCount;
+        if (count < 0) {
+            throw new SqlException(sqlState, clause + " must not be negative");
+        }
+        return count;
+    }
+}

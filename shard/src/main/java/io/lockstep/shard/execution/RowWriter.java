@@ -1,0 +1,152 @@
+package io.lockstep.shard.execution;
+
+import io.lockstep.shard.execution.CompiledTable.Reference;
+import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the rows of one statement with their index entries. As in PostgreSQL, uniqueness is checked row by row and
+ * foreign keys at the end of the statement.
+ */
+final class RowWriter {
+    private record AddedChild(Reference reference, TableRow row) {}
+
+    private record RemovedParent(Reference reference, TableRow row) {}
+
+    private final StatementContext context;
+    private final WriteSet writeSet;
+    private final List<AddedChild> addedChildren = new ArrayList<>();
+    private final List<RemovedParent> cascadingParents = new ArrayList<>();
+    private final List<RemovedParent> restrictingParents = new ArrayList<>();
+    private @Nullable ByteKey lastFoundParentKey;
+
+    RowWriter(StatementContext context) {
+        this.context = context;
+        this.writeSet = context.execution().writeSet();
+    }
+
+    /** Inserts {@code after}, in place of {@code before} if that is not null. */
+    void write(CompiledTable table, @Nullable TableRow before, TableRow after) {
+        if (before != null && before.key().equals(after.key())) {
+            updateIndexes(table, before, after);
+            writeSet.put(after.key(), before.encoded(), after.encoded());
+        } else {
+            if (context.rows().get(after.key()) != null) {
+                Table definition = table.definition();
+                throw ConstraintErrors.createUniqueViolation(
+                        definition, definition.primaryKeyName(), definition.primaryKey(), after.values(), context);
+            }
+            updateIndexes(table, before, after);
+            if (before != null) {
+                removeKey(table, before, false);
+            }
+            writeSet.put(after.key(), null, after.encoded());
+        }
+        for (Reference reference : table.outgoingReferences()) {
+            if (needsParent(reference, before, after)) {
+                addedChildren.add(new AddedChild(reference, after));
+            }
+        }
+    }
+
+    void delete(CompiledTable table, TableRow row) {
+        updateIndexes(table, row, null);
+        removeKey(table, row, true);
+    }
+
+    void finishStatement() {
+        while (!cascadingParents.isEmpty()) {
+            RemovedParent parent = cascadingParents.removeLast();
+            findChildren(parent, Integer.MAX_VALUE)
+                    .forEach(child -> delete(parent.reference().child(), child));
+        }
+        for (RemovedParent parent : restrictingParents) {
+            if (context.rows().get(parent.row().key()) == null
+                    && !findChildren(parent, 1).isEmpty()) {
+                throw ConstraintErrors.createStillReferenced(
+                        parent.reference(), parent.row().values(), context);
+            }
+        }
+        for (AddedChild child : addedChildren) {
+            checkParent(child.reference(), child.row().values());
+        }
+    }
+
+    private void updateIndexes(CompiledTable table, @Nullable TableRow before, @Nullable TableRow after) {
+        for (LocalIndex index : table.localIndexes()) {
+            index.buildIfMissing(context);
+            index.update(context, before, after);
+        }
+    }
+
+    private void removeKey(CompiledTable table, TableRow row, boolean isDeletion) {
+        writeSet.put(row.key(), row.encoded(), null);
+        for (Reference reference : table.incomingReferences()) {
+            if (!reference.isLocal()) {
+                throw ConstraintErrors.createReferencedAcrossShards(reference);
+            }
+            boolean cascades = isDeletion && reference.definition().onDelete() == ForeignKey.DeleteAction.CASCADE;
+            (cascades ? cascadingParents : restrictingParents).add(new RemovedParent(reference, row));
+        }
+    }
+
+    private static boolean needsParent(Reference reference, @Nullable TableRow before, TableRow after) {
+        boolean changed = false;
+        for (int column : reference.columns()) {
+            if (after.values()[column] == null) {
+                return false;
+            }
+            changed |= before == null || !after.values()[column].equals(before.values()[column]);
+        }
+        return changed;
+    }
+
+    private void checkParent(Reference reference, Object[] childRow) {
+        Execution execution = context.execution();
+        int parentShardId = reference.isLocal()
+                ? context.shardId()
+                : KeyCodec.partitionOfValue(childRow[reference.columns()[0]], execution.shardCount());
+        ByteKey key = new ByteKey(reference
+                .parent()
+                .createStorageKey(parentShardId, KeyCodec.encodeColumns(childRow, reference.columns())));
+        if (parentShardId != context.shardId()) {
+            execution
+                    .remoteReferences()
+                    .add(new RemoteReference(
+                            execution.results().size(),
+                            parentShardId,
+                            key,
+                            () -> ConstraintErrors.createMissingParent(reference, childRow, context)
+                                    .error()));
+        } else if (key.equals(lastFoundParentKey) || context.rows().get(key) != null) {
+            lastFoundParentKey = key;
+        } else {
+            throw ConstraintErrors.createMissingParent(reference, childRow, context);
+        }
+    }
+
+    /** Scans the children under the longest prefix that their primary key shares with the foreign key. */
+    private List<TableRow> findChildren(RemovedParent parent, int maxRowCount) {
+        Reference reference = parent.reference();
+        int[] parentColumns = reference.parent().primaryKey();
+        int mismatch = Arrays.mismatch(reference.columns(), reference.child().primaryKey());
+        byte[] prefix = KeyCodec.encodeColumns(
+                parent.row().values(), mismatch < 0 ? parentColumns : Arrays.copyOf(parentColumns, mismatch));
+        byte[] parentKey = parent.row().copyPrimaryKey();
+        context.setShardKey(KeyCodec.encodeValue(parent.row().values()[parentColumns[0]]));
+        RowCollector children = new RowCollector();
+        RowFinder.scanPrefix(reference.child(), context, prefix, row -> {
+            if (Arrays.equals(KeyCodec.encodeColumns(row.values(), reference.columns()), parentKey)) {
+                children.add(row);
+            }
+            return children.rows().size() < maxRowCount;
+        });
+        return children.rows();
+    }
+}

@@ -1,0 +1,28 @@
+package io.lockstep.shard.execution;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+
+/** The size limits of statements and transactions. */
+enum SizeLimit {
+    KEY("key", 8 << 10),
+    ROW("row", 16 << 20),
+    TRANSACTION("transaction", 64 << 20),
+    RESULT("result under one shard key value", 64 << 20);
+
+    private final String subject;
+    private final int maxBytes;
+
+    SizeLimit(String subject, int maxBytes) {
+        this.subject = subject;
+        this.maxBytes = maxBytes;
+    }
+
+    void check(long byteCount) {
+        if (byteCount > maxBytes) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    subject + " of " + byteCount + " bytes exceeds the limit of " + maxBytes + " bytes");
+        }
+    }
+}

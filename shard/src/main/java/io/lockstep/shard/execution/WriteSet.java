@@ -1,0 +1,113 @@
+package io.lockstep.shard.execution;
+
+import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.state.OverlayScan;
+import io.lockstep.shard.state.RequestRecord;
+import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.StateReader.EntryVisitor;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The uncommitted changes of one transaction, which can be undone statement by statement. */
+public final class WriteSet {
+    private static final int CHANGE_OVERHEAD_BYTES = 32;
+
+    /** The net change of one key. A null image means that the key is absent. */
+    public record Change(ByteKey key, byte @Nullable [] before, byte @Nullable [] after) {}
+
+    private record Undo(ByteKey key, @Nullable Change previous, long previousSizeBytes) {}
+
+    private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<Undo> undoLog = new ArrayList<>();
+    /** The size of {@link #undoLog} at the start of each statement. */
+    private final IntArrayList statementStarts = new IntArrayList();
+
+    private long sizeBytes;
+
+    public int statementCount() {
+        return statementStarts.size();
+    }
+
+    public boolean isEmpty() {
+        return changes.isEmpty();
+    }
+
+    public Collection<Change> listChanges() {
+        return changes.values();
+    }
+
+    void startStatement() {
+        statementStarts.add(undoLog.size());
+    }
+
+    public void rollbackTo(int keptStatementCount) {
+        if (keptStatementCount >= statementStarts.size()) {
+            return;
+        }
+        while (undoLog.size() > statementStarts.getInt(keptStatementCount)) {
+            Undo undo = undoLog.removeLast();
+            sizeBytes = undo.previousSizeBytes();
+            changes.compute(undo.key().bytes(), (_, _) -> undo.previous());
+        }
+        statementStarts.size(keptStatementCount);
+    }
+
+    /** Replaces {@code current}, which the transaction has just read under {@code key}, by {@code value}. */
+    void put(ByteKey key, byte @Nullable [] current, byte @Nullable [] value) {
+        Change previous = changes.put(key.bytes(), new Change(key, current, value));
+        if (previous != null) {
+            changes.put(key.bytes(), new Change(key, previous.before(), value));
+        }
+        undoLog.add(new Undo(key, previous, sizeBytes));
+        sizeBytes += CHANGE_OVERHEAD_BYTES + key.bytes().length + getLength(current) + getLength(value);
+        SizeLimit.TRANSACTION.check(sizeBytes);
+    }
+
+    private static int getLength(byte @Nullable [] image) {
+        return image == null ? 0 : image.length;
+    }
+
+    /** Returns {@code base} as modified by this transaction. */
+    RowSource applyTo(RowSource base) {
+        return new RowSource() {
+            @Override
+            public byte @Nullable [] get(ByteKey key) {
+                Change change = changes.get(key.bytes());
+                return change != null ? change.after() : base.get(key);
+            }
+
+            @Override
+            public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+                OverlayScan.run(base::scan, changes, Change::after, from, to, reverse, visitor);
+            }
+        };
+    }
+
+    public byte[] encodeEntry(RequestRecord request) {
+        byte[] requestRecord = request.encode();
+        ByteWriter output = new ByteWriter((int) sizeBytes + requestRecord.length);
+        EntryFormat.writeTransactionHeader(output, requestRecord);
+        for (Change change : changes.values()) {
+            byte[] key = change.key().bytes();
+            if (!Arrays.equals(change.before(), change.after())) {
+                EntryFormat.writeChange(
+                        output,
+                        StorageKeys.getStorageId(key),
+                        StorageKeys.isIndexEntry(key),
+                        key,
+                        StorageKeys.TABLE_PREFIX_BYTES,
+                        change.before(),
+                        change.after());
+            }
+        }
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,77 @@
+package io.lockstep.shard.leader;
+
+import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.ShardMessage.Request;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.runtime.Address;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import java.util.List;
+
+/** A request that a leader has accepted and not yet answered. */
+final class ActiveRequest {
+    /** Larger results are not kept for retries. */
+    private static final int MAX_KEPT_RESULT_BYTES = 64 << 10;
+
+    private static final int OVERHEAD_BYTES = 1024;
+    private static final int VALUE_BYTES = 32;
+
+    final Request message;
+    final Address sender;
+    final long sizeBytes;
+    private final ResponseCache.ClientRequests client;
+
+    ActiveRequest(Request message, Address sender, ResponseCache.ClientRequests client) {
+        this.message = message;
+        this.sender = sender;
+        this.client = client;
+        this.sizeBytes = OVERHEAD_BYTES
+                + (message.operation() instanceof Operation.Execute execute ? estimateBytes(execute) : 0);
+    }
+
+    private static long estimateBytes(Operation.Execute execute) {
+        long byteCount = 0;
+        for (Operation.Call call : execute.calls()) {
+            byteCount += call.rows() == null ? 0 : call.rows().length;
+            for (Object value : call.parameters()) {
+                byteCount += value instanceof String text
+                        ? text.length()
+                        : value instanceof byte[] bytes ? bytes.length : VALUE_BYTES;
+            }
+        }
+        return byteCount;
+    }
+
+    static boolean isKeptForRetry(List<StatementResult> results) {
+        long byteCount = 0;
+        for (StatementResult result : results) {
+            byteCount += 2 + result.packedRows().length;
+        }
+        return byteCount <= MAX_KEPT_RESULT_BYTES;
+    }
+
+    /** Returns the answer to a retry of a request whose results were too large to keep. */
+    static ShardResult createLostResult(int shardId, long index, boolean committed) {
+        SqlError error = committed
+                ? new SqlError(
+                        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                        "the transaction committed, but its result was lost in transit")
+                : new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement's result was lost in transit");
+        return new ShardResult(shardId, index, committed, List.of(), error);
+    }
+
+    boolean takesLocks() {
+        return message.operation() instanceof Operation.Execute execute && execute.mode() != Operation.Mode.READ;
+    }
+
+    void rememberResult(ShardResult result) {
+        if (!takesLocks()) {
+            client.forget(message.sequence());
+        } else if (isKeptForRetry(result.statements())) {
+            client.finish(message.sequence(), result);
+        } else {
+            client.finish(message.sequence(), createLostResult(result.shardId(), result.index(), result.committed()));
+        }
+    }
+}

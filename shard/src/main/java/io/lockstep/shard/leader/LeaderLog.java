@@ -1,0 +1,136 @@
+package io.lockstep.shard.leader;
+
+import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.shard.execution.RowSource;
+import io.lockstep.shard.execution.WriteSet;
+import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.RequestRecord;
+import io.lockstep.storage.StorageException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * One period of leadership over a shard's log: proposes entries, reads the state that they lead to, and holds each
+ * answer back until everything that it was derived from has committed. After {@link #close} no callback runs.
+ */
+final class LeaderLog {
+    private record Waiter(long index, Runnable callback) {}
+
+    private final LeaderServices services;
+    private final ReplicatedGroup group;
+    private final ReplicaState state;
+    private final LeaderRows rows;
+    private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
+    private final Queue<Waiter> readWaiters = new ArrayDeque<>();
+    private long catalogVersion;
+    private boolean closed;
+
+    LeaderLog(LeaderServices services, ReplicatedGroup group, ReplicaState state) {
+        this.services = services;
+        this.group = group;
+        this.state = state;
+        this.rows =
+                new LeaderRows(services.store.data(), state, services.readBudget, services::getRowCacheBytesPerLeader);
+        this.catalogVersion = state.catalogVersion();
+    }
+
+    LeaderRows rows() {
+        return rows;
+    }
+
+    /** Returns the catalog version at the end of the log. */
+    long catalogVersion() {
+        return catalogVersion;
+    }
+
+    /** Appends a catalog version entry, unless the log has reached {@code version}. */
+    void advanceCatalog(long version) {
+        if (version > catalogVersion) {
+            catalogVersion = version;
+            group.propose(EntryFormat.encodeCatalogVersion(version));
+        }
+    }
+
+    void propose(WriteSet writeSet, RequestRecord request, LongConsumer onCommitted) {
+        long index = group.propose(writeSet.encodeEntry(request)).index();
+        rows.addProposal(index, writeSet);
+        commitWaiters.add(new Waiter(index, () -> onCommitted.accept(index)));
+    }
+
+    /** Passes the current end of the log once it has committed and a quorum has confirmed the leadership. */
+    void confirm(LongConsumer onConfirmed) {
+        long index = group.lastPosition().index();
+        group.readIndex(new ReplicatedGroup.ReadIndexCallback() {
+            @Override
+            public void onConfirmed(LogPosition appliedPosition) {
+                readWaiters.add(new Waiter(index, () -> onConfirmed.accept(index)));
+                notifyWaiters(readWaiters);
+            }
+
+            @Override
+            public void onNotLeader() {}
+        });
+    }
+
+    /**
+     * Runs {@code reader} on the loop, or on another thread if it is {@code large} or returns false there because it
+     * would block. Then runs {@code onFinished} on the loop.
+     */
+    void read(boolean large, Predicate<RowSource> reader, Runnable onFinished) {
+        services.readBudget.startRequest();
+        if (!large && readOnLoop(reader)) {
+            onFinished.run();
+            return;
+        }
+        LeaderRows.Frozen frozen = rows.freeze();
+        services.offLoopCounter.increment();
+        services.offLoopRequestCount++;
+        services.loop.runBlocking(
+                () -> {
+                    try (frozen) {
+                        return reader.test(frozen);
+                    }
+                },
+                _ -> {
+                    services.offLoopRequestCount--;
+                    if (!closed) {
+                        onFinished.run();
+                    }
+                },
+                services.store::haltOnFailure);
+    }
+
+    private boolean readOnLoop(Predicate<RowSource> reader) {
+        try {
+            return reader.test(rows);
+        } catch (StorageException e) {
+            services.store.haltOnFailure(e);
+            throw e;
+        }
+    }
+
+    void onApplied() {
+        notifyWaiters(commitWaiters);
+        notifyWaiters(readWaiters);
+    }
+
+    private void notifyWaiters(Queue<Waiter> waiters) {
+        while (!closed
+                && !waiters.isEmpty()
+                && waiters.element().index() <= state.appliedPosition().index()) {
+            waiters.remove().callback().run();
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+    }
+}

@@ -1,0 +1,130 @@
+package io.lockstep.shard.leader;
+
+import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.replication.LogEntry;
+import io.lockstep.shard.execution.RowSource;
+import io.lockstep.shard.execution.WriteSet;
+import io.lockstep.shard.leader.RecentWrites.Version;
+import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.StateReader.EntryVisitor;
+import io.lockstep.storage.StateSnapshot;
+import io.lockstep.storage.StateStore;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's rows as of the end of its log: recent writes over a row cache over the store. Use it on the loop. */
+final class LeaderRows implements RowSource {
+    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 96;
+
+    private final StateStore store;
+    private final ReadBudget budget;
+    private final LongSupplier maxCacheBytes;
+    private final RecentWrites recentWrites = new RecentWrites();
+    /** Least recently used first. It holds no key of {@link #recentWrites}. */
+    private final Object2ObjectLinkedOpenHashMap<ByteKey, byte[]> cache = new Object2ObjectLinkedOpenHashMap<>();
+
+    private long cacheBytes;
+
+    /** The rows at one instant, for use by one other thread. */
+    record Frozen(RecentWrites recentWrites, StateSnapshot snapshot) implements RowSource, AutoCloseable {
+        @Override
+        public byte @Nullable [] get(ByteKey key) {
+            Version version = recentWrites.get(key);
+            return version != null ? version.value() : snapshot.get(key.bytes());
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+            recentWrites.scan(snapshot, from, to, reverse, visitor);
+        }
+
+        @Override
+        public void close() {
+            snapshot.close();
+        }
+    }
+
+    LeaderRows(StateStore store, ReplicaState state, ReadBudget budget, LongSupplier maxCacheBytes) {
+        this.store = store;
+        this.budget = budget;
+        this.maxCacheBytes = maxCacheBytes;
+        for (LogEntry entry : state.listUnwrittenEntries()) {
+            RowChangeCursor change = new RowChangeCursor(entry.payload());
+            while (change.nextIncludingIndexEntries()) {
+                recentWrites.put(
+                        new ByteKey(StorageKeys.forChange(state.shardId(), change)),
+                        new Version(entry.index(), change.copyAfter(), change.hasBefore()));
+            }
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(ByteKey key) {
+        Version version = recentWrites.get(key);
+        if (version != null) {
+            return version.value();
+        }
+        byte[] value = cache.getAndMoveToLast(key);
+        if (value == null) {
+            budget.startRead();
+            value = store.get(key.bytes());
+            budget.finishRead();
+            addToCache(key, value);
+        }
+        return value;
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+        budget.startRead();
+        recentWrites.scan(store, from, to, reverse, (key, value) -> {
+            budget.finishRead();
+            budget.startRead();
+            return visitor.visit(key, value);
+        });
+        budget.finishRead();
+    }
+
+    Frozen freeze() {
+        return new Frozen(recentWrites.copy(), store.openSnapshot());
+    }
+
+    /** Returns the index of the last write of {@code key} if it is recent, and otherwise {@code defaultIndex}. */
+    long getWriteIndex(ByteKey key, long defaultIndex) {
+        Version version = recentWrites.get(key);
+        return version == null ? defaultIndex : version.index();
+    }
+
+    void addProposal(long index, WriteSet writeSet) {
+        for (WriteSet.Change change : writeSet.listChanges()) {
+            recentWrites.put(change.key(), new Version(index, change.after(), change.before() != null));
+            byte[] cached = change.before() == null ? null : cache.remove(change.key());
+            if (cached != null) {
+                cacheBytes -= computeWeight(change.key(), cached);
+            }
+        }
+    }
+
+    void onWritten(long writtenIndex) {
+        recentWrites.removeThrough(
+                writtenIndex, (key, version) -> addToCache(key, version.isUpdate() ? version.value() : null));
+    }
+
+    private void addToCache(ByteKey key, byte @Nullable [] value) {
+        if (value == null) {
+            return;
+        }
+        cache.put(key, value);
+        cacheBytes += computeWeight(key, value);
+        while (cacheBytes > maxCacheBytes.getAsLong()) {
+            cacheBytes -= computeWeight(cache.firstKey(), cache.removeFirst());
+        }
+    }
+
+    private static int computeWeight(ByteKey key, byte[] value) {
+        return CACHE_ENTRY_OVERHEAD_BYTES + key.bytes().length + value.length;
+    }
+}

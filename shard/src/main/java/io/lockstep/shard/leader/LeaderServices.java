@@ -1,0 +1,65 @@
+package io.lockstep.shard.leader;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.shard.state.ShardStore;
+import io.micrometer.core.instrument.Counter;
+import java.util.function.BooleanSupplier;
+
+/** What the shard leaders of one node share: caches, the admission limit and the way to the network. */
+public final class LeaderServices {
+    private static final int MAX_OFF_LOOP_REQUESTS = 4096;
+
+    final EventLoop loop;
+    final Endpoint endpoint;
+    final ClusterView cluster;
+    final ShardStore store;
+    final ReadBudget readBudget;
+    final PlanCache plans = new PlanCache();
+    final ReferenceChecker references;
+    final Counter commitCounter;
+    final Counter overloadCounter;
+    final Counter offLoopCounter;
+    int leaderCount;
+    int offLoopRequestCount;
+    long activeRequestBytes;
+
+    private final BooleanSupplier hasWriteCapacity;
+    private final long memoryBytes;
+
+    /** @param memoryBytes the budget for row caches (half), the reference cache and active requests (a quarter each) */
+    public LeaderServices(
+            NodeRuntime runtime,
+            Endpoint endpoint,
+            ClusterView cluster,
+            ShardStore store,
+            BooleanSupplier hasWriteCapacity,
+            long memoryBytes) {
+        this.loop = endpoint.loop();
+        this.endpoint = endpoint;
+        this.cluster = cluster;
+        this.store = store;
+        this.hasWriteCapacity = hasWriteCapacity;
+        this.memoryBytes = memoryBytes;
+        this.readBudget = new ReadBudget(loop);
+        this.references = new ReferenceChecker(
+                loop, cluster, new ShardClient(runtime, Service.SHARD.lane(), cluster), memoryBytes / 4);
+        this.commitCounter = runtime.metrics().counter("lockstep.shard.commits");
+        this.overloadCounter = runtime.metrics().counter("lockstep.shard.overload.refusals");
+        this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
+    }
+
+    long getRowCacheBytesPerLeader() {
+        return memoryBytes / 2 / Math.max(1, leaderCount);
+    }
+
+    boolean hasCapacity(boolean isWrite) {
+        return activeRequestBytes < memoryBytes / 4
+                && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
+                && (!isWrite || hasWriteCapacity.getAsBoolean());
+    }
+}

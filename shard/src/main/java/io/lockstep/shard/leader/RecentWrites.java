@@ -1,0 +1,66 @@
+package io.lockstep.shard.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.shard.state.OverlayScan;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.StateReader;
+import io.lockstep.storage.StateReader.EntryVisitor;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The newest version of each key whose log entry, committed or not, has not been written to the store. */
+final class RecentWrites {
+    /** @param isUpdate whether the key existed before, which predicts that it is read again */
+    record Version(long index, byte @Nullable [] value, boolean isUpdate) {}
+
+    /** In log order. */
+    private final Object2ObjectLinkedOpenHashMap<ByteKey, Version> versions;
+    /** The same versions in key order, maintained only once a scan has needed them. */
+    private @Nullable NavigableMap<byte[], Version> sortedVersions;
+
+    RecentWrites() {
+        this(new Object2ObjectLinkedOpenHashMap<>(2048));
+    }
+
+    private RecentWrites(Object2ObjectLinkedOpenHashMap<ByteKey, Version> versions) {
+        this.versions = versions;
+    }
+
+    RecentWrites copy() {
+        return new RecentWrites(versions.clone());
+    }
+
+    @Nullable
+    Version get(ByteKey key) {
+        return versions.get(key);
+    }
+
+    void put(ByteKey key, Version version) {
+        versions.putAndMoveToLast(key, version);
+        if (sortedVersions != null) {
+            sortedVersions.put(key.bytes(), version);
+        }
+    }
+
+    void removeThrough(long index, BiConsumer<ByteKey, Version> onRemoved) {
+        while (!versions.isEmpty()
+                && requireNonNull(versions.get(versions.firstKey())).index() <= index) {
+            onRemoved.accept(versions.firstKey(), versions.removeFirst());
+        }
+        sortedVersions = null;
+    }
+
+    void scan(StateReader store, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+        if (sortedVersions == null) {
+            NavigableMap<byte[], Version> sorted = new TreeMap<>(Arrays::compareUnsigned);
+            versions.forEach((key, version) -> sorted.put(key.bytes(), version));
+            sortedVersions = sorted;
+        }
+        OverlayScan.run(store::scan, sortedVersions, Version::value, from, to, reverse, visitor);
+    }
+}

@@ -1,0 +1,177 @@
+package io.lockstep.shard.leader;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.shard.execution.RemoteReference;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.ByteKey;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that referenced rows on other shards exist, and waits until a cut covers their insertion. Within one catalog
+ * version such rows are never deleted, so a positive answer is cached.
+ */
+final class ReferenceChecker {
+    private static final int CACHE_ENTRY_BYTES = 96;
+
+    /** Receives null, or the error of the statement {@code statementIndex}. */
+    interface Callback {
+        void onChecked(int statementIndex, @Nullable SqlError error);
+    }
+
+    private final EventLoop loop;
+    private final ClusterView cluster;
+    private final ShardClient client;
+    private final long maxCachedKeyCount;
+    private final ObjectLinkedOpenHashSet<ByteKey> coveredKeys = new ObjectLinkedOpenHashSet<>();
+    private final List<Check> checksAwaitingCut = new ArrayList<>();
+    private @Nullable Cancellable cutListener;
+    private long cachedCatalogVersion;
+
+    ReferenceChecker(EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.client = client;
+        this.maxCachedKeyCount = maxCacheBytes / CACHE_ENTRY_BYTES;
+    }
+
+    /** Calls {@code callback} once, within this call if every row is cached. */
+    void check(List<RemoteReference> references, long catalogVersion, int timeoutMillis, Callback callback) {
+        if (catalogVersion > cachedCatalogVersion) {
+            cachedCatalogVersion = catalogVersion;
+            coveredKeys.clear();
+        }
+        List<RemoteReference> unknown = new ArrayList<>();
+        for (RemoteReference reference : references) {
+            if (catalogVersion != cachedCatalogVersion || !coveredKeys.contains(reference.storageKey())) {
+                unknown.add(reference);
+            }
+        }
+        if (unknown.isEmpty()) {
+            callback.onChecked(0, null);
+        } else {
+            new Check(unknown, catalogVersion, callback).start(timeoutMillis);
+        }
+    }
+
+    private void onCut() {
+        List<Check> waiting = List.copyOf(checksAwaitingCut);
+        checksAwaitingCut.clear();
+        waiting.forEach(Check::finishIfCovered);
+        if (checksAwaitingCut.isEmpty() && cutListener != null) {
+            cutListener.cancel();
+            cutListener = null;
+        }
+    }
+
+    private final class Check {
+        private final List<RemoteReference> references;
+        private final long catalogVersion;
+        private final Callback callback;
+        private final Map<Integer, Set<ByteKey>> unansweredKeysByShard = new TreeMap<>();
+        private final Map<Integer, Long> requiredIndexByShard = new TreeMap<>();
+        private final Set<ByteKey> missingKeys = new HashSet<>();
+        private Cancellable timer = Cancellable.NONE;
+        private boolean finished;
+
+        Check(List<RemoteReference> references, long catalogVersion, Callback callback) {
+            this.references = references;
+            this.catalogVersion = catalogVersion;
+            this.callback = callback;
+        }
+
+        void start(int timeoutMillis) {
+            timer = loop.schedule(MILLISECONDS.toNanos(timeoutMillis), this::onTimeout);
+            for (RemoteReference reference : references) {
+                unansweredKeysByShard
+                        .computeIfAbsent(reference.shardId(), _ -> new LinkedHashSet<>())
+                        .add(reference.storageKey());
+            }
+            unansweredKeysByShard.forEach((shardId, keys) -> client.submit(
+                    shardId,
+                    new Operation.FindRows(
+                            catalogVersion, keys.stream().map(ByteKey::bytes).toList()),
+                    this::onAnswer));
+        }
+
+        private void onAnswer(ShardResult result) {
+            if (result.error() != null) {
+                finish(references.getFirst(), result.error());
+                return;
+            }
+            Iterator<Object[]> rows =
+                    result.statements().getFirst().decodeRows().iterator();
+            for (ByteKey key : requireNonNull(unansweredKeysByShard.remove(result.shardId()))) {
+                if (rows.next()[0] instanceof Long index) {
+                    requiredIndexByShard.merge(result.shardId(), index, Math::max);
+                } else {
+                    missingKeys.add(key);
+                }
+            }
+            if (unansweredKeysByShard.isEmpty()) {
+                references.stream()
+                        .filter(reference -> missingKeys.contains(reference.storageKey()))
+                        .findFirst()
+                        .ifPresentOrElse(
+                                reference ->
+                                        finish(reference, reference.violation().get()),
+                                this::finishIfCovered);
+            }
+        }
+
+        void finishIfCovered() {
+            Cut cut = cluster.latestCut();
+            requiredIndexByShard.entrySet().removeIf(required -> cut.covers(required.getKey(), required.getValue()));
+            if (requiredIndexByShard.isEmpty()) {
+                if (catalogVersion == cachedCatalogVersion) {
+                    references.forEach(reference -> coveredKeys.add(reference.storageKey()));
+                }
+                while (coveredKeys.size() > maxCachedKeyCount) {
+                    coveredKeys.removeFirst();
+                }
+                finish(references.getFirst(), null);
+            } else if (!finished) {
+                checksAwaitingCut.add(this);
+                if (cutListener == null) {
+                    cutListener = cluster.addCutListener(loop, ReferenceChecker.this::onCut);
+                }
+            }
+        }
+
+        private void onTimeout() {
+            String cause = unansweredKeysByShard.isEmpty()
+                    ? "a cut that covers the referenced rows on shards " + requiredIndexByShard.keySet()
+                    : "shards " + unansweredKeysByShard.keySet() + " to confirm the referenced rows";
+            finish(
+                    references.getFirst(),
+                    new SqlError(
+                            SqlState.LOCK_NOT_AVAILABLE, "lockstep.wait_timeout expired while waiting for " + cause));
+        }
+
+        private void finish(RemoteReference reference, @Nullable SqlError error) {
+            if (!finished) {
+                finished = true;
+                timer.cancel();
+                callback.onChecked(reference.statementIndex(), error);
+            }
+        }
+    }
+}

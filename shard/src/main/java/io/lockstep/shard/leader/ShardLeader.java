@@ -1,0 +1,209 @@
+package io.lockstep.shard.leader;
+
+import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.ShardMessage.Request;
+import io.lockstep.protocol.shard.ShardMessage.Response;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.runtime.Address;
+import io.lockstep.shard.execution.CompiledPlan;
+import io.lockstep.shard.execution.RowSource;
+import io.lockstep.shard.execution.WouldBlockException;
+import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.RequestHistory;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.ByteKey;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Deduplicates, admits, dispatches and answers the requests for one shard during one period of leadership. */
+public final class ShardLeader {
+    private final LeaderServices services;
+    private final ReplicatedGroup group;
+    private final ReplicaState state;
+    private final long term;
+    private final ResponseCache responses;
+    private final LeaderLog log;
+    private final TransactionManager transactions;
+    private final Set<ActiveRequest> activeRequests = new LinkedHashSet<>();
+
+    public ShardLeader(
+            LeaderServices services, ReplicatedGroup group, ReplicaState state, long term, ResponseCache responses) {
+        this.services = services;
+        this.group = group;
+        this.state = state;
+        this.term = term;
+        this.responses = responses;
+        this.log = new LeaderLog(services, group, state);
+        this.transactions = new TransactionManager(state.shardId(), services, log, this::respond);
+        responses.resume(term, group.lastPosition().index());
+        services.leaderCount++;
+    }
+
+    public long term() {
+        return term;
+    }
+
+    public void onRequest(Address sender, Request message) {
+        ResponseCache.ClientRequests client =
+                responses.getClient(message.clientId(), group.lastPosition().index());
+        if (!client.start(message)) {
+            ShardResult result = client.findResult(message.sequence());
+            if (result != null) {
+                services.endpoint.send(sender, new Response(term, message.sequence(), result));
+            }
+            return;
+        }
+        ActiveRequest request = new ActiveRequest(message, sender, client);
+        List<CompiledPlan> plans;
+        try {
+            plans = message.operation() instanceof Operation.Execute execute
+                    ? services.plans.resolve(execute)
+                    : List.of();
+        } catch (SqlException e) {
+            respond(request, ShardResult.ofError(state.shardId(), e.error()));
+            return;
+        }
+        if (plans == null) {
+            client.forget(message.sequence());
+            services.endpoint.send(sender, new ShardMessage.UnknownPlan(state.shardId(), message.sequence()));
+        } else if (!answerFromHistory(request) && admit(request)) {
+            dispatch(request, plans);
+        }
+    }
+
+    /** Answers a request that an earlier leader has, or may have, committed. */
+    private boolean answerFromHistory(ActiveRequest request) {
+        Request message = request.message;
+        if (message.knownIndex() >= responses.completeAfterIndex()
+                || !(message.operation() instanceof Operation.Execute execute)
+                || execute.mode() != Operation.Mode.COMMIT) {
+            return false;
+        }
+        int shardId = state.shardId();
+        RequestHistory.Outcome outcome = state.history().find(message.clientId(), message.sequence());
+        if (outcome != null) {
+            List<StatementResult> results = outcome.decodeResults();
+            respond(
+                    request,
+                    results == null
+                            ? ActiveRequest.createLostResult(shardId, outcome.index(), true)
+                            : new ShardResult(shardId, outcome.index(), true, results, null));
+            return true;
+        }
+        if (message.knownIndex() < state.history().forgottenThroughIndex()) {
+            respond(
+                    request,
+                    ShardResult.ofError(
+                            shardId,
+                            new SqlError(
+                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                                    "shard " + shardId + " no longer knows whether the transaction committed")));
+            return true;
+        }
+        return false;
+    }
+
+    private boolean admit(ActiveRequest request) {
+        // Refusing the other operations would waste work that was already admitted, or prolong a lock.
+        boolean startsWork =
+                request.message.operation() instanceof Operation.Execute execute && execute.keptStatementCount() < 0;
+        if (startsWork && !services.hasCapacity(request.takesLocks())) {
+            services.overloadCounter.increment();
+            respond(
+                    request,
+                    ShardResult.ofError(
+                            state.shardId(),
+                            new SqlError(
+                                    SqlState.INSUFFICIENT_RESOURCES,
+                                    "shard " + state.shardId() + " is overloaded or its disk is full")));
+            return false;
+        }
+        activeRequests.add(request);
+        services.activeRequestBytes += request.sizeBytes;
+        return true;
+    }
+
+    private void dispatch(ActiveRequest request, List<CompiledPlan> plans) {
+        switch (request.message.operation()) {
+            case Operation.Execute execute -> transactions.execute(request, execute, plans);
+            case Operation.Rollback(long transactionId) -> transactions.rollback(request, transactionId);
+            case Operation.ReadPosition _ -> confirmAndRespond(request, List.of());
+            case Operation.FindRows find -> findRows(request, find);
+        }
+    }
+
+    private void findRows(ActiveRequest request, Operation.FindRows find) {
+        // From that version on, this shard refuses to delete the rows.
+        log.advanceCatalog(find.catalogVersion());
+        List<ByteKey> keys = find.storageKeys().stream().map(ByteKey::new).toList();
+        boolean[] exists = new boolean[keys.size()];
+        log.read(false, source -> testExistence(source, keys, exists), () -> {
+            List<Object[]> rows = new ArrayList<>();
+            for (int index = 0; index < exists.length; index++) {
+                rows.add(new Object[] {
+                    exists[index] ? log.rows().getWriteIndex(keys.get(index), state.writtenIndex()) : null
+                });
+            }
+            confirmAndRespond(request, List.of(StatementResult.ofRows(rows)));
+        });
+    }
+
+    private static boolean testExistence(RowSource source, List<ByteKey> keys, boolean[] exists) {
+        try {
+            for (int index = 0; index < exists.length; index++) {
+                exists[index] = source.get(keys.get(index)) != null;
+            }
+            return true;
+        } catch (WouldBlockException e) {
+            return false;
+        }
+    }
+
+    private void confirmAndRespond(ActiveRequest request, List<StatementResult> results) {
+        log.confirm(index -> respond(request, new ShardResult(state.shardId(), index, false, results, null)));
+    }
+
+    private void respond(ActiveRequest request, ShardResult result) {
+        if (activeRequests.remove(request)) {
+            services.activeRequestBytes -= request.sizeBytes;
+        }
+        request.rememberResult(result);
+        services.endpoint.send(request.sender, new Response(term, request.message.sequence(), result));
+    }
+
+    public void advanceCatalog(long version) {
+        log.advanceCatalog(version);
+    }
+
+    public void onApplied() {
+        log.onApplied();
+    }
+
+    public void onWritten() {
+        log.rows().onWritten(state.writtenIndex());
+    }
+
+    public void abortIdleTransactions() {
+        transactions.abortIdleTransactions();
+    }
+
+    /** Drops the open transactions, and tells the waiting clients to find the next leader. */
+    public void close() {
+        log.close();
+        services.leaderCount--;
+        activeRequests.forEach(request -> services.activeRequestBytes -= request.sizeBytes);
+        activeRequests.stream()
+                .map(request -> request.sender)
+                .distinct()
+                .forEach(sender -> services.endpoint.send(
+                        sender, new ShardMessage.LeaderStatus(state.shardId(), ReplicatedGroup.NO_LEADER, term)));
+        activeRequests.clear();
+    }
+}

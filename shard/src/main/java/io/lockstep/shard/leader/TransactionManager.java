@@ -1,0 +1,263 @@
+package io.lockstep.shard.leader;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.Operation.Mode;
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.shard.execution.CompiledPlan;
+import io.lockstep.shard.execution.Execution;
+import io.lockstep.shard.execution.WriteSet;
+import io.lockstep.shard.state.RequestRecord;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a request's statements through their stages: lock, execute, check references on other shards, then propose or
+ * confirm. A transaction releases its locks when its entry is appended, not when it commits.
+ */
+final class TransactionManager {
+    private static final int MAX_LOCK_WAITERS = 4096;
+    private static final int MAX_ON_LOOP_REQUEST_BYTES = 8 << 10;
+    private static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    private static final long IDLE_TIMEOUT_NANOS = MINUTES.toNanos(10);
+    private static final SqlError TRANSACTION_LOST = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction was rolled back because its shard changed leader or it stayed idle while holding its lock");
+    private static final SqlError SCHEMA_CHANGED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "a table that the transaction used was altered concurrently");
+
+    private record TransactionId(long clientId, long number) {}
+
+    private static final class Transaction {
+        final @Nullable TransactionId id;
+        final LockTable.Claim claim;
+        final WriteSet writeSet = new WriteSet();
+        /** The plans of earlier requests. */
+        final List<CompiledPlan> usedPlans = new ArrayList<>();
+
+        @Nullable
+        Step runningStep;
+
+        long idleSinceNanos;
+
+        Transaction(@Nullable TransactionId id, List<byte[]> lockedKeys) {
+            this.id = id;
+            this.claim = new LockTable.Claim(lockedKeys);
+        }
+    }
+
+    private final int shardId;
+    private final LeaderServices services;
+    private final LeaderLog log;
+    private final BiConsumer<ActiveRequest, ShardResult> responder;
+    private final LockTable locks = new LockTable();
+    private final Map<TransactionId, Transaction> openTransactions = new LinkedHashMap<>();
+
+    TransactionManager(
+            int shardId, LeaderServices services, LeaderLog log, BiConsumer<ActiveRequest, ShardResult> responder) {
+        this.shardId = shardId;
+        this.services = services;
+        this.log = log;
+        this.responder = responder;
+    }
+
+    void execute(ActiveRequest request, Operation.Execute operation, List<CompiledPlan> plans) {
+        if (operation.transactionId() == 0) {
+            Transaction transaction =
+                    new Transaction(null, operation.mode() == Mode.READ ? List.of() : operation.shardKeys());
+            new Step(request, operation, plans, transaction).acquireLocks();
+            return;
+        }
+        TransactionId id = new TransactionId(request.message.clientId(), operation.transactionId());
+        Transaction transaction = openTransactions.get(id);
+        if (transaction == null && operation.keptStatementCount() < 0) {
+            transaction = new Transaction(id, operation.shardKeys());
+            openTransactions.put(id, transaction);
+            new Step(request, operation, plans, transaction).acquireLocks();
+        } else if (transaction == null || transaction.runningStep != null) {
+            responder.accept(request, ShardResult.ofError(shardId, TRANSACTION_LOST));
+        } else {
+            transaction.writeSet.rollbackTo(Math.max(0, operation.keptStatementCount()));
+            new Step(request, operation, plans, transaction).runStatements();
+        }
+    }
+
+    void rollback(ActiveRequest request, long transactionId) {
+        Transaction transaction = openTransactions.get(new TransactionId(request.message.clientId(), transactionId));
+        if (transaction != null) {
+            abort(transaction, new SqlError(SqlState.QUERY_CANCELED, "the transaction was rolled back"));
+        }
+        responder.accept(request, new ShardResult(shardId, 0, false, List.of(), null));
+    }
+
+    /** An idle transaction keeps its lock for long only while nobody waits for it. */
+    void abortIdleTransactions() {
+        long now = services.loop.nowNanos();
+        for (Transaction transaction : List.copyOf(openTransactions.values())) {
+            long timeoutNanos =
+                    locks.countWaiters(transaction.claim) > 0 ? CONTENDED_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
+            if (transaction.runningStep == null && now - transaction.idleSinceNanos > timeoutNanos) {
+                end(transaction);
+            }
+        }
+    }
+
+    private void abort(Transaction transaction, SqlError error) {
+        Step step = transaction.runningStep;
+        if (step != null) {
+            step.lockTimer.cancel();
+            responder.accept(step.request, ShardResult.ofError(shardId, error));
+        }
+        end(transaction);
+    }
+
+    private void end(Transaction transaction) {
+        transaction.runningStep = null;
+        if (transaction.id != null) {
+            openTransactions.remove(transaction.id);
+        }
+        locks.release(transaction.claim);
+    }
+
+    /** One request of a transaction. */
+    private final class Step {
+        private final ActiveRequest request;
+        private final Operation.Execute operation;
+        private final List<CompiledPlan> plans;
+        private final Transaction transaction;
+        private Cancellable lockTimer = Cancellable.NONE;
+
+        Step(ActiveRequest request, Operation.Execute operation, List<CompiledPlan> plans, Transaction transaction) {
+            this.request = request;
+            this.operation = operation;
+            this.plans = plans;
+            this.transaction = transaction;
+            transaction.runningStep = this;
+        }
+
+        private boolean isAborted() {
+            return log.isClosed() || !equals(transaction.runningStep);
+        }
+
+        void acquireLocks() {
+            if (locks.acquire(transaction.claim, this::runStatements)) {
+                runStatements();
+            } else if (locks.countWaiters(transaction.claim) > MAX_LOCK_WAITERS) {
+                services.overloadCounter.increment();
+                abort(
+                        transaction,
+                        new SqlError(
+                                SqlState.INSUFFICIENT_RESOURCES,
+                                "more than " + MAX_LOCK_WAITERS + " transactions wait for this shard key value"));
+            } else {
+                lockTimer = services.loop.schedule(operation.options().lockTimeoutNanos(), () -> {
+                    if (!isAborted()) {
+                        abort(
+                                transaction,
+                                new SqlError(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
+                    }
+                });
+            }
+        }
+
+        void runStatements() {
+            lockTimer.cancel();
+            for (CompiledPlan plan : plans) {
+                log.advanceCatalog(plan.catalogVersion());
+            }
+            Execution execution = new Execution(
+                    shardId,
+                    services.cluster.metadata().shardCount(),
+                    operation,
+                    plans,
+                    transaction.writeSet,
+                    services.loop.random().nextLong());
+            if (areValid(plans)) {
+                log.read(
+                        request.sizeBytes > MAX_ON_LOOP_REQUEST_BYTES,
+                        execution::run,
+                        () -> checkReferences(execution));
+            } else {
+                execution.failAt(0, ShardResult.STALE_PLAN);
+                finish(execution);
+            }
+        }
+
+        private void checkReferences(Execution execution) {
+            services.references.check(
+                    execution.remoteReferences(),
+                    log.catalogVersion(),
+                    operation.options().waitTimeoutMillis(),
+                    (statementIndex, error) -> {
+                        if (error != null) {
+                            execution.failAt(statementIndex, error);
+                        }
+                        if (!isAborted()) {
+                            finish(execution);
+                        }
+                    });
+        }
+
+        private void finish(Execution execution) {
+            if (!areValid(transaction.usedPlans)) {
+                abort(transaction, SCHEMA_CHANGED);
+                return;
+            }
+            if (!areValid(plans)) {
+                execution.failAt(0, ShardResult.STALE_PLAN);
+            }
+            List<StatementResult> results = execution.results();
+            SqlError error = execution.error();
+            boolean commits = operation.mode() == Mode.COMMIT && error == null;
+            if (commits && !transaction.writeSet.isEmpty()) {
+                propose(request, transaction.writeSet, results);
+            } else {
+                log.confirm(index -> responder.accept(request, new ShardResult(shardId, index, false, results, error)));
+            }
+            if (commits || transaction.id == null) {
+                end(transaction);
+            } else {
+                plans.stream()
+                        .distinct()
+                        .filter(plan -> !transaction.usedPlans.contains(plan))
+                        .forEach(transaction.usedPlans::add);
+                transaction.runningStep = null;
+                transaction.idleSinceNanos = services.loop.nowNanos();
+            }
+        }
+    }
+
+    private void propose(ActiveRequest request, WriteSet writeSet, List<StatementResult> results) {
+        ShardMessage.Request message = request.message;
+        RequestRecord requestRecord = new RequestRecord(
+                message.clientId(),
+                message.sequence(),
+                message.lowestPendingSequence(),
+                ActiveRequest.isKeptForRetry(results) ? results : null);
+        log.propose(writeSet, requestRecord, index -> {
+            services.commitCounter.increment();
+            responder.accept(request, new ShardResult(shardId, index, true, results, null));
+        });
+    }
+
+    private boolean areValid(List<CompiledPlan> plans) {
+        for (CompiledPlan plan : plans) {
+            if (!plan.isValidAt(
+                    log.catalogVersion(), services.cluster.metadata().catalog())) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

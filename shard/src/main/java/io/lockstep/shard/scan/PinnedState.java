@@ -1,0 +1,196 @@
+package io.lockstep.shard.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.protocol.shard.ScanPage;
+import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
+import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.state.OverlayScan;
+import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.ShardStore;
+import io.lockstep.shard.state.StateWriter;
+import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.storage.StateReader;
+import io.lockstep.storage.StateSnapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's rows at one index: a later snapshot of the store, plus the before images of the entries in between. */
+final class PinnedState {
+    private static final int LOG_READ_BYTES = 1 << 20;
+    private static final int UNDO_OVERHEAD_BYTES = 96;
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+    private static final int MAX_ACTIVE_SCANS = 256;
+
+    private final EventLoop loop;
+    private final ShardStore store;
+    private final UndoBudget budget;
+    /** Written only before {@link #ready} is set. */
+    private final NavigableMap<byte[], Optional<byte[]>> beforeImages = new TreeMap<>(Arrays::compareUnsigned);
+
+    private final List<Runnable> deferredScans = new ArrayList<>();
+    private @Nullable StateSnapshot snapshot;
+    private long undoBytes;
+    private int runningScanCount;
+    private boolean ready;
+    private boolean closed;
+    long expiryNanos;
+
+    PinnedState(EventLoop loop, ShardStore store, UndoBudget budget) {
+        this.loop = loop;
+        this.store = store;
+        this.budget = budget;
+        this.expiryNanos = loop.nowNanos();
+    }
+
+    /** Reconstructs the rows at {@code index}, which {@code state} has applied. */
+    void load(long index, ReplicaState state, ReplicatedGroup group, StateWriter writer) {
+        long snapshotIndex = state.appliedPosition().index();
+        writer.openSnapshot(state, opened -> {
+            snapshot = opened;
+            releaseIfUnused();
+            loadUndo(state.shardId(), group, index + 1, snapshotIndex);
+        });
+    }
+
+    private void loadUndo(int shardId, ReplicatedGroup group, long fromIndex, long toIndex) {
+        if (closed) {
+            return;
+        }
+        if (fromIndex > toIndex) {
+            ready = true;
+            runDeferredScans();
+            return;
+        }
+        group.readEntries(fromIndex, toIndex, LOG_READ_BYTES, entries -> {
+            if (closed || entries.isEmpty() || budget.isExhausted()) {
+                close();
+                return;
+            }
+            loop.runBlocking(
+                    () -> addBeforeImages(shardId, entries),
+                    byteCount -> {
+                        undoBytes += byteCount;
+                        budget.add(byteCount);
+                        releaseIfUnused();
+                        loadUndo(shardId, group, entries.getLast().index() + 1, toIndex);
+                    },
+                    store::haltOnFailure);
+        });
+    }
+
+    private long addBeforeImages(int shardId, List<LogEntry> entries) {
+        long byteCount = 0;
+        for (LogEntry entry : entries) {
+            RowChangeCursor change = new RowChangeCursor(entry.payload());
+            while (change.next()) {
+                byte[] key = StorageKeys.forChange(shardId, change);
+                if (!beforeImages.containsKey(key)) {
+                    beforeImages.put(key, Optional.ofNullable(change.copyBefore()));
+                    byteCount += UNDO_OVERHEAD_BYTES + key.length + change.beforeLength();
+                }
+            }
+        }
+        return byteCount;
+    }
+
+    void scan(ScanRequest request, Consumer<Message> responder) {
+        if (closed || runningScanCount + deferredScans.size() >= MAX_ACTIVE_SCANS) {
+            responder.accept(new ScanRefusal(closed));
+        } else if (!ready) {
+            deferredScans.add(() -> scan(request, responder));
+        } else {
+            runningScanCount++;
+            StateSnapshot source = requireNonNull(snapshot);
+            loop.runBlocking(
+                    () -> readPage(source, request),
+                    page -> {
+                        runningScanCount--;
+                        releaseIfUnused();
+                        responder.accept(page);
+                    },
+                    store::haltOnFailure);
+        }
+    }
+
+    private Message readPage(StateSnapshot source, ScanRequest request) {
+        if (source.get(StorageKeys.forDroppedTable(request.shardId(), request.storageId())) != null) {
+            return new ScanRefusal(true);
+        }
+        PageBuilder page = new PageBuilder(Math.clamp(request.maxBytes(), 1, MAX_PAGE_BYTES));
+        OverlayScan.run(
+                source::scan,
+                beforeImages,
+                image -> image.orElse(null),
+                StorageKeys.forRow(request.shardId(), request.storageId(), request.fromKey()),
+                StorageKeys.forRow(request.shardId(), request.storageId(), request.toKey()),
+                false,
+                page);
+        return new ScanPage(page.rows.toByteArray(), page.rowCount, page.nextKey);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean isIdle() {
+        return runningScanCount == 0 && deferredScans.isEmpty();
+    }
+
+    void close() {
+        closed = true;
+        runDeferredScans();
+        releaseIfUnused();
+    }
+
+    private void runDeferredScans() {
+        List<Runnable> scans = List.copyOf(deferredScans);
+        deferredScans.clear();
+        scans.forEach(Runnable::run);
+    }
+
+    private void releaseIfUnused() {
+        if (closed && runningScanCount == 0) {
+            budget.add(-undoBytes);
+            undoBytes = 0;
+            if (snapshot != null) {
+                snapshot.close();
+                snapshot = null;
+            }
+        }
+    }
+
+    private static final class PageBuilder implements StateReader.EntryVisitor {
+        private final ByteWriter rows = new ByteWriter();
+        private final int maxBytes;
+        private int rowCount;
+        private byte @Nullable [] nextKey;
+
+        PageBuilder(int maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        @Override
+        public boolean visit(byte[] key, byte[] value) {
+            if (rows.size() >= maxBytes) {
+                nextKey = Arrays.copyOfRange(key, StorageKeys.TABLE_PREFIX_BYTES, key.length);
+                return false;
+            }
+            rows.writeLengthPrefixed(value);
+            rowCount++;
+            return true;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.lockstep.shard.state;
+
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.StateStore;
+import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.storage.StorageException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state store of a node's shard replicas. A corrupt store is superseded by an empty one with the next generation
+ * number, which the log and the peers refill. It is deleted only after that, since it may be the last copy.
+ */
+public final class ShardStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
+    private static final String NAME_PREFIX = "shards-";
+
+    private final NodeRuntime runtime;
+    private final StateStoreFactory factory;
+    private final Map<Integer, ReplicaState> loadedStates = new TreeMap<>();
+    private int generation;
+    private final StateStore data;
+
+    /** Opens the newest generation and loads its replicas. Blocks. */
+    public ShardStore(NodeRuntime runtime, StateStoreFactory factory) {
+        this.runtime = runtime;
+        this.factory = factory;
+        this.generation = listGenerations().max().orElse(1);
+        this.data = openOrReplace();
+    }
+
+    private StateStore openOrReplace() {
+        try {
+            return openAndLoad();
+        } catch (StorageException e) {
+            if (!e.isCorruption()) {
+                throw e;
+            }
+            LOG.error("Shard store generation {} is corrupt; recovering its replicas from peers", generation, e);
+            generation++;
+            loadedStates.clear();
+            return openAndLoad();
+        }
+    }
+
+    private StateStore openAndLoad() {
+        StateStore store = factory.open(NAME_PREFIX + generation);
+        try {
+            byte[] end = KeyCodec.prefixEnd(new byte[0]);
+            byte[] key = StorageKeys.findFirst(store, new byte[0], end);
+            while (key != null) {
+                int shardId = StorageKeys.getShardId(key);
+                loadShard(store, shardId);
+                key = StorageKeys.findFirst(store, StorageKeys.forShard(shardId + 1), end);
+            }
+            return store;
+        } catch (StorageException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    private void loadShard(StateStore store, int shardId) {
+        ReplicaState state = ReplicaState.load(store, shardId);
+        if (state != null) {
+            loadedStates.put(shardId, state);
+            return;
+        }
+        StateStore.Batch batch = store.newBatch();
+        addShardDeletion(batch, shardId);
+        batch.write();
+    }
+
+    void addShardDeletion(StateStore.Batch batch, int shardId) {
+        batch.deleteRange(StorageKeys.forShard(shardId), StorageKeys.forShard(shardId + 1));
+    }
+
+    public StateStore data() {
+        return data;
+    }
+
+    /** Returns the shards that were found at start-up and have not been taken. */
+    public List<Integer> listLoadedShardIds() {
+        return List.copyOf(loadedStates.keySet());
+    }
+
+    /** Returns the state that was found at start-up on the first call, and otherwise an empty one. */
+    public ReplicaState takeState(int shardId) {
+        ReplicaState state = loadedStates.remove(shardId);
+        return state != null ? state : new ReplicaState(shardId);
+    }
+
+    /** Deletes superseded generations off the loop. Call it once every replica has caught up. */
+    public void deleteCorruptGenerations(EventLoop loop) {
+        loop.runBlocking(
+                () -> {
+                    listGenerations()
+                            .filter(older -> older < generation)
+                            .forEach(older -> factory.delete(NAME_PREFIX + older));
+                    return true;
+                },
+                _ -> {},
+                failure -> LOG.warn("Cannot delete a superseded shard store", failure));
+    }
+
+    /** Stops the node after a failed store operation. After corruption it restarts with an empty store. */
+    public void haltOnFailure(Exception failure) {
+        if (failure instanceof StorageException storageFailure && storageFailure.isCorruption()) {
+            LOG.error("Shard store generation {} is corrupt; restart the node to recover it from peers", generation);
+            factory.open(NAME_PREFIX + (generation + 1)).close();
+        }
+        runtime.halt(failure);
+    }
+
+    private IntStream listGenerations() {
+        return factory.listNames().stream()
+                .filter(name -> name.startsWith(NAME_PREFIX))
+                .mapToInt(name -> Integer.parseInt(name.substring(NAME_PREFIX.length())));
+    }
+
+    @Override
+    public void close() {
+        data.close();
+    }
+}

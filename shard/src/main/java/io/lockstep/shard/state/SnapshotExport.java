@@ -1,0 +1,81 @@
+package io.lockstep.shard.state;
+
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.SnapshotReader;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.StateSnapshot;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Streams all keys of one shard. A chunk is a sequence of length-prefixed keys and values. */
+public final class SnapshotExport implements SnapshotReader {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    private final EventLoop loop;
+    private final ShardStore store;
+    private final LogPosition position;
+    private final byte[] endKey;
+    private byte[] nextKey;
+    private @Nullable StateSnapshot snapshot;
+    private @Nullable ChunkCallback deferredRead;
+    private boolean closed;
+
+    public SnapshotExport(EventLoop loop, ShardStore store, StateWriter writer, ReplicaState state) {
+        this.loop = loop;
+        this.store = store;
+        this.position = state.appliedPosition();
+        this.nextKey = StorageKeys.forShard(state.shardId());
+        this.endKey = StorageKeys.forShard(state.shardId() + 1);
+        writer.openSnapshot(state, this::onOpened);
+    }
+
+    private void onOpened(StateSnapshot opened) {
+        snapshot = opened;
+        if (closed) {
+            opened.close();
+        } else if (deferredRead != null) {
+            readChunk(deferredRead);
+        }
+    }
+
+    @Override
+    public LogPosition position() {
+        return position;
+    }
+
+    @Override
+    public void readChunk(ChunkCallback callback) {
+        StateSnapshot source = snapshot;
+        if (source == null) {
+            deferredRead = callback;
+            return;
+        }
+        loop.runBlocking(
+                () -> encodeChunk(source),
+                chunk -> callback.onChunk(chunk, chunk.length < CHUNK_BYTES),
+                store::haltOnFailure);
+    }
+
+    private byte[] encodeChunk(StateSnapshot source) {
+        ByteWriter chunk = new ByteWriter();
+        source.scan(nextKey, endKey, false, (key, value) -> {
+            chunk.writeLengthPrefixed(key);
+            chunk.writeLengthPrefixed(value);
+            if (chunk.size() < CHUNK_BYTES) {
+                return true;
+            }
+            nextKey = Arrays.copyOf(key, key.length + 1);
+            return false;
+        });
+        return chunk.toByteArray();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        if (snapshot != null) {
+            snapshot.close();
+        }
+    }
+}

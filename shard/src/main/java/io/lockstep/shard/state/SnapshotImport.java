@@ -1,0 +1,65 @@
+package io.lockstep.shard.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.replication.SnapshotWriter;
+import io.lockstep.runtime.codec.ByteReader;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Installs a {@link SnapshotExport}. The header is written last, and a restart deletes a shard that has none. */
+public final class SnapshotImport implements SnapshotWriter {
+    private final ShardStore store;
+    private final StateWriter writer;
+    private final int shardId;
+    private final Consumer<ReplicaState> onInstalled;
+    private byte @Nullable [] header;
+
+    public SnapshotImport(ShardStore store, StateWriter writer, int shardId, Consumer<ReplicaState> onInstalled) {
+        this.store = store;
+        this.writer = writer;
+        this.shardId = shardId;
+        this.onInstalled = onInstalled;
+        writer.deleteShard(shardId);
+    }
+
+    @Override
+    public void writeChunk(byte[] chunk, Runnable onWritten) {
+        writer.submitBatch(
+                batch -> {
+                    byte[] headerKey = StorageKeys.forHeader(shardId);
+                    ByteReader input = new ByteReader(chunk);
+                    while (input.hasRemaining()) {
+                        byte[] key = input.readLengthPrefixed();
+                        byte[] value = input.readLengthPrefixed();
+                        if (Arrays.equals(key, headerKey)) {
+                            header = value;
+                        } else {
+                            batch.put(key, value);
+                        }
+                    }
+                },
+                onWritten);
+    }
+
+    @Override
+    public void finish(Runnable onDurable) {
+        byte[] encodedHeader = requireNonNull(header, "snapshot has no header");
+        writer.submitBatch(batch -> batch.put(StorageKeys.forHeader(shardId), encodedHeader), () -> {});
+        writer.submit(
+                () -> {
+                    store.data().flush();
+                    return requireNonNull(ReplicaState.load(store.data(), shardId));
+                },
+                state -> {
+                    onInstalled.accept(state);
+                    onDurable.run();
+                });
+    }
+
+    @Override
+    public void abort() {
+        writer.deleteShard(shardId);
+    }
+}

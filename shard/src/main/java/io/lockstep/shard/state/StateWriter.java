@@ -1,0 +1,170 @@
+package io.lockstep.shard.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.storage.StateSnapshot;
+import io.lockstep.storage.StateStore;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * Writes applied entries behind to the store, and makes them durable every few seconds. All modifications of the store
+ * run off the loop, one at a time, in the order of submission.
+ */
+public final class StateWriter {
+    private static final long WRITE_DELAY_NANOS = MILLISECONDS.toNanos(500);
+    private static final long FLUSH_DELAY_NANOS = SECONDS.toNanos(10);
+    private static final long MAX_BATCH_BYTES = 4 << 20;
+
+    /** Observes one replica's state reaching the store. */
+    public interface Listener {
+        void onWritten(ReplicaState state);
+
+        void onDurable(ReplicaState state, long index);
+    }
+
+    private final EventLoop loop;
+    private final ShardStore store;
+    private final long maxBacklogBytes;
+    private final Listener listener;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final Int2ObjectMap<ReplicaState> dirtyStates = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<ReplicaState> unflushedStates = new Int2ObjectOpenHashMap<>();
+    private long dirtyBytes;
+    private long writingBytes;
+    private boolean writeScheduled;
+    private boolean flushScheduled;
+
+    public StateWriter(EventLoop loop, ShardStore store, long maxBacklogBytes, Listener listener) {
+        this.loop = loop;
+        this.store = store;
+        this.maxBacklogBytes = maxBacklogBytes;
+        this.listener = listener;
+    }
+
+    /** Returns false while too many applied entries await their write. */
+    public boolean hasCapacity() {
+        return dirtyBytes + writingBytes < maxBacklogBytes;
+    }
+
+    public void markDirty(ReplicaState state, int entryBytes) {
+        dirtyStates.put(state.shardId(), state);
+        dirtyBytes += entryBytes;
+        writeIfBatchIsFull();
+        if (!writeScheduled) {
+            writeScheduled = true;
+            loop.schedule(WRITE_DELAY_NANOS, () -> {
+                writeScheduled = false;
+                writeDirtyStates();
+            });
+        }
+    }
+
+    /** Passes a snapshot of the store in which {@code state} is at its current applied position. */
+    public void openSnapshot(ReplicaState state, Consumer<StateSnapshot> callback) {
+        if (dirtyStates.remove(state.shardId()) != null) {
+            write(List.of(state), 0);
+        }
+        submit(store.data()::openSnapshot, callback);
+    }
+
+    /** Deletes everything of a shard, including its unwritten entries. */
+    public void deleteShard(int shardId) {
+        dirtyStates.remove(shardId);
+        submitBatch(batch -> store.addShardDeletion(batch, shardId), () -> {});
+    }
+
+    /** Runs {@code filler} off the loop after all earlier modifications, and writes its batch. */
+    void submitBatch(Consumer<StateStore.Batch> filler, Runnable onWritten) {
+        submit(
+                () -> {
+                    StateStore.Batch batch = store.data().newBatch();
+                    filler.accept(batch);
+                    batch.write();
+                    return true;
+                },
+                _ -> onWritten.run());
+    }
+
+    <T> void submit(Callable<T> work, Consumer<T> callback) {
+        tasks.addLast(() -> loop.runBlocking(
+                work,
+                result -> {
+                    tasks.removeFirst();
+                    if (!tasks.isEmpty()) {
+                        tasks.getFirst().run();
+                    }
+                    callback.accept(result);
+                },
+                store::haltOnFailure));
+        if (tasks.size() == 1) {
+            tasks.getFirst().run();
+        }
+    }
+
+    private void writeIfBatchIsFull() {
+        if (writingBytes == 0 && dirtyBytes >= Math.min(MAX_BATCH_BYTES, maxBacklogBytes / 4)) {
+            writeDirtyStates();
+        }
+    }
+
+    private void writeDirtyStates() {
+        List<ReplicaState> states = new ArrayList<>(dirtyStates.values());
+        states.sort(Comparator.comparingInt(ReplicaState::shardId));
+        write(states, dirtyBytes);
+        dirtyStates.clear();
+        dirtyBytes = 0;
+    }
+
+    private void write(List<ReplicaState> states, long byteCount) {
+        List<ReplicaState.Delta> deltas =
+                states.stream().map(ReplicaState::captureDelta).toList();
+        writingBytes += byteCount;
+        submitBatch(batch -> deltas.forEach(delta -> delta.addTo(batch)), () -> {
+            writingBytes -= byteCount;
+            for (int index = 0; index < states.size(); index++) {
+                ReplicaState state = states.get(index);
+                state.markWritten(deltas.get(index));
+                unflushedStates.put(state.shardId(), state);
+                listener.onWritten(state);
+            }
+            scheduleFlush();
+            writeIfBatchIsFull();
+        });
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled && !unflushedStates.isEmpty()) {
+            flushScheduled = true;
+            loop.schedule(FLUSH_DELAY_NANOS, this::flush);
+        }
+    }
+
+    private void flush() {
+        List<Runnable> notifications = new ArrayList<>();
+        for (ReplicaState state : unflushedStates.values()) {
+            long writtenIndex = state.writtenIndex();
+            notifications.add(() -> listener.onDurable(state, writtenIndex));
+        }
+        unflushedStates.clear();
+        loop.runBlocking(
+                () -> {
+                    store.data().flush();
+                    return true;
+                },
+                _ -> {
+                    notifications.forEach(Runnable::run);
+                    flushScheduled = false;
+                    scheduleFlush();
+                },
+                store::haltOnFailure);
+    }
+}

@@ -1,0 +1,112 @@
+package io.lockstep.shard.state;
+
+import com.google.common.primitives.Ints;
+import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.storage.StateReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of the state store that all shard replicas of a node share.
+ *
+ * <pre>
+ * shard id (2 bytes), 0                                  applied position and catalog version
+ * shard id,           1, client id (8 bytes)             recent outcomes of one client
+ * shard id,           2, storage id (4 bytes)            marks a table whose rows were deleted
+ * shard id,           3, storage id, primary key         table row
+ * shard id,           4, storage id, index entry key     entry of a local index
+ * </pre>
+ */
+public final class StorageKeys {
+    /** The length of what precedes a primary key or an index entry key. */
+    public static final int TABLE_PREFIX_BYTES = 7;
+
+    private static final int SHARD_PREFIX_BYTES = 2;
+    private static final byte HEADER = 0;
+    private static final byte CLIENT = 1;
+    private static final byte DROPPED_TABLE = 2;
+    private static final byte ROW = 3;
+    private static final byte INDEX_ENTRY = 4;
+    private static final byte[] EMPTY = {};
+
+    private StorageKeys() {}
+
+    public static byte[] forShard(int shardId) {
+        return new byte[] {(byte) (shardId >> Byte.SIZE), (byte) shardId};
+    }
+
+    static byte[] forHeader(int shardId) {
+        return forKind(shardId, HEADER);
+    }
+
+    static byte[] forClients(int shardId) {
+        return forKind(shardId, CLIENT);
+    }
+
+    static byte[] forClient(int shardId, long clientId) {
+        return ByteBuffer.allocate(SHARD_PREFIX_BYTES + 1 + Long.BYTES)
+                .put(forClients(shardId))
+                .putLong(clientId)
+                .array();
+    }
+
+    public static byte[] forDroppedTable(int shardId, long storageId) {
+        return forTable(shardId, DROPPED_TABLE, storageId, EMPTY, 0, 0);
+    }
+
+    static byte[] forRows(int shardId) {
+        return forKind(shardId, ROW);
+    }
+
+    public static byte[] forRow(int shardId, long storageId, byte[] primaryKey) {
+        return forTable(shardId, ROW, storageId, primaryKey, 0, primaryKey.length);
+    }
+
+    public static byte[] forIndexEntry(int shardId, long storageId, byte[] entryKey) {
+        return forTable(shardId, INDEX_ENTRY, storageId, entryKey, 0, entryKey.length);
+    }
+
+    public static byte[] forChange(int shardId, RowChangeCursor change) {
+        return forTable(
+                shardId,
+                change.isIndexEntry() ? INDEX_ENTRY : ROW,
+                change.storageId(),
+                change.bytes(),
+                change.keyOffset(),
+                change.keyLength());
+    }
+
+    static int getShardId(byte[] key) {
+        return (key[0] & 0xFF) << Byte.SIZE | (key[1] & 0xFF);
+    }
+
+    public static boolean isIndexEntry(byte[] key) {
+        return key[SHARD_PREFIX_BYTES] == INDEX_ENTRY;
+    }
+
+    public static long getStorageId(byte[] key) {
+        return Ints.fromBytes(key[3], key[4], key[5], key[6]);
+    }
+
+    /** Returns the first key in {@code [from, to)}, or null. */
+    static byte @Nullable [] findFirst(StateReader store, byte[] from, byte[] to) {
+        List<byte[]> found = new ArrayList<>(1);
+        store.scan(from, to, false, (key, _) -> !found.add(key));
+        return found.isEmpty() ? null : found.getFirst();
+    }
+
+    private static byte[] forKind(int shardId, byte kind) {
+        return new byte[] {(byte) (shardId >> Byte.SIZE), (byte) shardId, kind};
+    }
+
+    private static byte[] forTable(int shardId, byte kind, long storageId, byte[] suffix, int offset, int length) {
+        return ByteBuffer.wrap(new byte[TABLE_PREFIX_BYTES + length])
+                .putShort((short) shardId)
+                .put(kind)
+                .putInt(Math.toIntExact(storageId))
+                .put(suffix, offset, length)
+                .array();
+    }
+}
