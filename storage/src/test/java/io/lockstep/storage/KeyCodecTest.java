@@ -1,0 +1,69 @@
+package io.lockstep.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class KeyCodecTest {
+    @Test
+    void preservesOrderOfEachType() {
+        assertStrictlyOrdered(Long.MIN_VALUE, -65_537L, -257L, -256L, -2L, -1L, 0L, 1L, 255L, 256L, Long.MAX_VALUE);
+        assertStrictlyOrdered(
+                Double.NEGATIVE_INFINITY, -1.5, 0.0, Double.MIN_VALUE, Double.POSITIVE_INFINITY, Double.NaN);
+        assertStrictlyOrdered(Stream.of("-100", "-10.5", "-10", "-0.01", "0", "0.009", "0.01", "10", "10.5", "100")
+                .map(BigDecimal::new)
+                .toArray());
+        assertStrictlyOrdered("", "a", "ab", "b", "é");
+        assertStrictlyOrdered(
+                new byte[0], new byte[] {0}, new byte[] {0, 0}, new byte[] {1}, new byte[] {2}, new byte[] {-1});
+        assertStrictlyOrdered(new UUID(0, -1), new UUID(1, 0), new UUID(-1, 0));
+        assertStrictlyOrdered(List.of(), List.of(1L), List.of(1L, 0L), Arrays.asList(1L, null), List.of(2L));
+        assertStrictlyOrdered(false, true);
+    }
+
+    @Test
+    void encodesEqualValuesEqually() {
+        assertThat(KeyCodec.encodeValue(new BigDecimal("100.00")))
+                .isEqualTo(KeyCodec.encodeValue(new BigDecimal("1E+2")));
+        assertThat(KeyCodec.encodeValue(-0.0)).isEqualTo(KeyCodec.encodeValue(0.0));
+    }
+
+    @Test
+    void computesPrefixEndPastTrailingMaximumBytes() {
+        assertThat(KeyCodec.prefixEnd(new byte[] {7, -1, -1})).containsExactly(8);
+    }
+
+    @Test
+    void spreadsConsecutiveIntegersOverShards() {
+        int[] keyCounts = new int[64];
+        for (long value = 0; value < 64_000; value++) {
+            keyCounts[KeyCodec.partitionOfValue(value, keyCounts.length)]++;
+        }
+        assertThat(Arrays.stream(keyCounts)).allMatch(count -> count > 850 && count < 1150);
+    }
+
+    /** The suffixes contradict the expected order, which detects a key that is a prefix of another. */
+    private static void assertStrictlyOrdered(Object... values) {
+        for (int index = 1; index < values.length; index++) {
+            Object lower = values[index - 1];
+            Object higher = values[index];
+            assertThat(encode(lower, false, false, 0xFF)).isLessThan(encode(higher, false, false, 0));
+            assertThat(encode(higher, true, false, 0xFF)).isLessThan(encode(lower, true, false, 0));
+            assertThat(encode(null, true, true, 0xFF)).isLessThan(encode(higher, true, true, 0));
+            assertThat(encode(lower, true, false, 0xFF)).isLessThan(encode(null, true, false, 0));
+        }
+    }
+
+    private static ByteKey encode(Object value, boolean descending, boolean nullsFirst, int suffix) {
+        ByteWriter output = new ByteWriter();
+        KeyCodec.writeValue(output, value, descending, nullsFirst);
+        output.writeByte(suffix);
+        return new ByteKey(output.toByteArray());
+    }
+}

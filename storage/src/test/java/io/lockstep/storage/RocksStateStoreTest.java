@@ -1,0 +1,63 @@
+package io.lockstep.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStateStoreTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void appliesBatchesInOrderAndKeepsThemAfterFlush() {
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
+            try (StateStore store = factory.open("example")) {
+                StateStore.Batch insertion = store.newBatch();
+                IntStream.range(0, 6).forEach(key -> insertion.put(createKey(key), new byte[200]));
+                insertion.write();
+                try (StateSnapshot snapshot = store.openSnapshot()) {
+                    StateStore.Batch deletion = store.newBatch();
+                    deletion.deleteRange(createKey(1), createKey(4));
+                    deletion.put(createKey(2), createKey(9));
+                    deletion.delete(createKey(5));
+                    deletion.write();
+                    assertThat(scanKeys(snapshot, 1, 4, true)).containsExactly(3, 2, 1);
+                }
+                store.flush();
+            }
+            try (StateStore store = factory.open("example")) {
+                assertThat(scanKeys(store, 0, 9, false)).containsExactly(0, 2, 4);
+                assertThat(store.getAll(List.of(createKey(2), createKey(3)))).containsExactly(createKey(9), null);
+            }
+            factory.delete("example");
+            assertThat(factory.listNames()).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesUseAfterClose() {
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
+            StateStore store = factory.open("example");
+            try (StateSnapshot snapshot = store.openSnapshot()) {
+                store.close();
+                assertThatThrownBy(() -> snapshot.get(createKey(1))).hasMessageContaining("closed");
+            }
+        }
+    }
+
+    private static byte[] createKey(int value) {
+        return new byte[] {(byte) value};
+    }
+
+    private static List<Integer> scanKeys(StateReader reader, int from, int to, boolean reverse) {
+        List<Integer> keys = new ArrayList<>();
+        reader.scan(createKey(from), createKey(to), reverse, (key, _) -> keys.add((int) key[0]));
+        return keys;
+    }
+}
