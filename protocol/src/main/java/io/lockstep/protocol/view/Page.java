@@ -1,8 +1,6 @@
 package io.lockstep.protocol.view;
 
-import io.lockstep.runtime.codec.ByteReader;
-import io.lockstep.storage.RowCodec;
-import java.util.ArrayList;
+import io.lockstep.storage.PackedRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +15,6 @@ public record Page(
         long cut, int rowCount, byte[] rows, @Nullable ReadRequest next) {
     /** Decodes a page in {@link RowEncoding.StoredRows}. */
     public List<Object[]> decodeRows() {
-        List<Object[]> decoded = new ArrayList<>();
-        ByteReader input = new ByteReader(rows);
-        while (input.hasRemaining()) {
-            decoded.add(RowCodec.decode(input.readLengthPrefixed()));
-        }
-        return decoded;
+        return PackedRows.decode(rows);
     }
 }

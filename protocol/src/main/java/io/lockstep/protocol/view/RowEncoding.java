@@ -7,7 +7,7 @@ public sealed interface RowEncoding {
     /** Complete PostgreSQL DataRow messages. {@code isBinary} has one element per result column. */
     record DataRows(List<Boolean> isBinary, String timeZoneId) implements RowEncoding {}
 
-    /** Length-prefixed {@code RowCodec} rows, for {@link Page#decodeRows}. */
+    /** {@code PackedRows}, for {@link Page#decodeRows}. */
     record StoredRows() implements RowEncoding {}
 
     /** Like {@link StoredRows}, but only the rows that {@link RowDigests} assigns to one of {@code buckets}. */

@@ -1,0 +1,55 @@
+package io.lockstep.protocol.view;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.Message;
+import io.lockstep.sql.SqlError;
+
+/** The requests to the view role and their responses. */
+public sealed interface ViewMessage extends Message {
+    /**
+     * Goes to {@code Service.VIEW_READ}, and is answered with {@link Rows}, {@link Failed} or {@link Declined}.
+     *
+     * @param shape an encoded {@link ReadShape}, which the replica decodes only when it is not in its cache
+     * @param acceptsLag whether a replica that is far behind the cluster may answer
+     */
+    record Read(byte[] shape, ReadRequest request, long maxWaitNanos, boolean acceptsLag) implements ViewMessage {}
+
+    record Rows(Page page) implements ViewMessage {}
+
+    /** An error that every replica would report. */
+    record Failed(SqlError error) implements ViewMessage {}
+
+    record Declined(Reason reason) implements ViewMessage {}
+
+    /** Why a replica does not answer a read. */
+    enum Reason {
+        /** The dataflow is not readable at the requested cut. */
+        RETIRED,
+        /** The replica no longer has the exact cut. */
+        EXPIRED,
+        /** The replica has not reached the requested cut. */
+        BEHIND,
+        /** The replica could answer, but is far behind the cluster. */
+        LAGGING,
+        /** The node has no replica that has caught up. */
+        UNAVAILABLE,
+        OVERLOADED
+    }
+
+    /** Replaces the sender's pinned cuts for {@link #LEASE_NANOS}, unless a higher {@code sequence} has arrived. */
+    record PinCuts(long sequence, long[] cuts) implements ViewMessage {
+        public static final long LEASE_NANOS = SECONDS.toNanos(10);
+    }
+
+    /** Compares a bounded number of cached blocks with their stored copies, from an opaque position that starts at 0. */
+    record VerifyStorage(ReplicaId replica, long position) implements ViewMessage {}
+
+    /** {@code nextPosition} is 0 after the last block. */
+    record StorageVerified(boolean isEqual, long nextPosition) implements ViewMessage {}
+
+    /** Makes a replica stop serving, discard its state and copy a sibling. */
+    record Quarantine(ReplicaId replica) implements ViewMessage {}
+
+    record Acknowledged() implements ViewMessage {}
+}

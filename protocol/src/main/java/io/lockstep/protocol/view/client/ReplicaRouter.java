@@ -1,0 +1,91 @@
+package io.lockstep.protocol.view.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the reads of one event loop have learned about the health and speed of view nodes. */
+final class ReplicaRouter {
+    private static final long PENALTY_NANOS = SECONDS.toNanos(1);
+    private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5);
+    private static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
+    /** A local replica that cannot answer at once usually waits for a cut that no other replica has either. */
+    private static final long MIN_LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+    private static final int HEDGE_LATENCY_FACTOR = 4;
+    private static final int LATENCY_SMOOTHING = 64;
+
+    final RpcEndpoint rpc;
+    final ClusterView cluster;
+    final EventLoop loop;
+    private final int localNodeId;
+    private final Map<Integer, Long> nodePenaltyDeadlines = new HashMap<>();
+    private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
+    private long averageLatencyNanos;
+
+    ReplicaRouter(RpcEndpoint rpc, ClusterView cluster) {
+        this.rpc = rpc;
+        this.cluster = cluster;
+        loop = rpc.endpoint().loop();
+        localNodeId = rpc.endpoint().address().nodeId();
+    }
+
+    /** Returns the best of {@code nodeIds} that is not excluded: this node, or else a random healthy one. */
+    @Nullable
+    Integer chooseNode(List<Integer> nodeIds, IntPredicate isExcluded) {
+        Integer best = null;
+        int start = loop.random().nextInt(Math.max(1, nodeIds.size()));
+        for (int i = 0; i < nodeIds.size(); i++) {
+            Integer nodeId = nodeIds.get((start + i) % nodeIds.size());
+            if (!isExcluded.test(nodeId) && (best == null || getRank(nodeId) < getRank(best))) {
+                best = nodeId;
+            }
+        }
+        return best;
+    }
+
+    long getHedgeDelayNanos(int nodeId) {
+        long minimum = nodeId == localNodeId ? MIN_LOCAL_HEDGE_DELAY_NANOS : MIN_HEDGE_DELAY_NANOS;
+        return Math.clamp(HEDGE_LATENCY_FACTOR * averageLatencyNanos, minimum, MAX_HEDGE_DELAY_NANOS);
+    }
+
+    void recordLatency(long latencyNanos) {
+        averageLatencyNanos += (latencyNanos - averageLatencyNanos) / LATENCY_SMOOTHING;
+    }
+
+    void penalize(int nodeId) {
+        nodePenaltyDeadlines.put(nodeId, loop.nowNanos() + PENALTY_NANOS);
+    }
+
+    /** Records that no replica of a dataflow is up to date, so that reads stop searching for one for a while. */
+    void acceptLag(long dataflowId) {
+        lagAcceptanceDeadlines.values().removeIf(deadline -> !isInFuture(deadline));
+        lagAcceptanceDeadlines.putIfAbsent(dataflowId, loop.nowNanos() + PENALTY_NANOS);
+    }
+
+    boolean acceptsLag(long dataflowId) {
+        return isInFuture(lagAcceptanceDeadlines.get(dataflowId));
+    }
+
+    private int getRank(int nodeId) {
+        if (nodeId == localNodeId) {
+            return 0;
+        }
+        if (!cluster.metadata().isLive(nodeId)) {
+            return 3;
+        }
+        return isInFuture(nodePenaltyDeadlines.get(nodeId)) ? 2 : 1;
+    }
+
+    private boolean isInFuture(@Nullable Long deadlineNanos) {
+        return deadlineNanos != null && deadlineNanos - loop.nowNanos() > 0;
+    }
+}

@@ -1,0 +1,177 @@
+package io.lockstep.protocol.view.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadCallback;
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.protocol.view.ViewMessage.Reason;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.sql.SqlError;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One asynchronous read. It asks the replicas in rounds, moving to the next one when a replica declines or is slow, and
+ * takes the first answer.
+ */
+final class RoutedRead implements Cancellable {
+    /** Bounds the delay that a lost message causes. */
+    private static final long MAX_REPLICA_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    private static final long ROUND_DELAY_NANOS = MILLISECONDS.toNanos(20);
+    /** The timeout limits the wait for a cut. The network and the disk get this much longer. */
+    private static final long GRACE_NANOS = SECONDS.toNanos(1);
+
+    private final ReplicaRouter router;
+    private final ViewQuery query;
+    private final long timeoutNanos;
+    private final ReadCallback callback;
+    private final long startNanos;
+    private final Map<Integer, Cancellable> callsByNodeId = new LinkedHashMap<>();
+    private final Map<Integer, Reason> roundReasons = new HashMap<>();
+    private Cancellable timer = Cancellable.NONE;
+    private boolean acceptsLag;
+    private boolean hasBehindReplica;
+
+    private RoutedRead(ReplicaRouter router, ViewQuery query, long timeoutNanos, ReadCallback callback) {
+        this.router = router;
+        this.query = query;
+        this.timeoutNanos = timeoutNanos;
+        this.callback = callback;
+        startNanos = router.loop.nowNanos();
+        acceptsLag = router.acceptsLag(query.dataflowId());
+    }
+
+    static Cancellable start(ReplicaRouter router, ViewQuery query, long timeoutNanos, ReadCallback callback) {
+        var read = new RoutedRead(router, query, timeoutNanos, callback);
+        Dataflow dataflow = read.findDataflow();
+        if (dataflow == null || !read.trySend(dataflow)) {
+            read.timer = router.loop.schedule(0, read::advance);
+        }
+        return read;
+    }
+
+    @Override
+    public void cancel() {
+        timer.cancel();
+        callsByNodeId.values().forEach(Cancellable::cancel);
+    }
+
+    private @Nullable Dataflow findDataflow() {
+        return router.cluster.metadata().dataflows().get(query.dataflowId());
+    }
+
+    private long getRemainingNanos() {
+        return timeoutNanos - (router.loop.nowNanos() - startNanos);
+    }
+
+    private void advance() {
+        timer.cancel();
+        Dataflow dataflow = findDataflow();
+        if (dataflow == null || roundReasons.containsValue(Reason.RETIRED)) {
+            cancel();
+            callback.onDataflowRetired();
+        } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)) {
+            fail(createError(hasBehindReplica ? Reason.BEHIND : Reason.UNAVAILABLE, dataflow));
+        } else if (!trySend(dataflow)) {
+            finishRound(dataflow);
+        }
+    }
+
+    private boolean trySend(Dataflow dataflow) {
+        Integer nodeId = router.chooseNode(
+                dataflow.viewNodeIds().get(query.request().partition()),
+                id -> callsByNodeId.containsKey(id) || roundReasons.containsKey(id));
+        if (nodeId == null) {
+            return false;
+        }
+        var read = new ViewMessage.Read(
+                query.shape(), query.request(), Math.clamp(getRemainingNanos(), 0, MAX_REPLICA_WAIT_NANOS), acceptsLag);
+        Address own = router.rpc.endpoint().address();
+        // Gateways with few loops still spread over all the loops of a larger replica.
+        int lane =
+                nodeId == own.nodeId() ? own.lane() : Math.floorMod(own.lane() + own.nodeId(), NodeRuntime.LANE_COUNT);
+        callsByNodeId.put(
+                nodeId,
+                router.rpc.call(
+                        Service.VIEW_READ.addressOn(nodeId, lane),
+                        read,
+                        CALL_TIMEOUT_NANOS,
+                        response -> onResponse(nodeId, response),
+                        () -> onDeclined(nodeId, Reason.UNAVAILABLE)));
+        timer = router.loop.schedule(router.getHedgeDelayNanos(nodeId), this::advance);
+        return true;
+    }
+
+    private void finishRound(Dataflow dataflow) {
+        boolean isAwaitingLiveNode = callsByNodeId.keySet().stream().anyMatch(router.cluster.metadata()::isLive);
+        if (!acceptsLag && roundReasons.values().removeIf(reason -> reason == Reason.LAGGING)) {
+            acceptsLag = true;
+            router.acceptLag(query.dataflowId());
+            advance();
+        } else if (!isAwaitingLiveNode && roundReasons.containsValue(Reason.OVERLOADED)) {
+            fail(createError(Reason.OVERLOADED, dataflow));
+        } else if (!isAwaitingLiveNode
+                && roundReasons.containsValue(Reason.EXPIRED)
+                && !roundReasons.containsValue(Reason.BEHIND)) {
+            fail(createError(Reason.EXPIRED, dataflow));
+        } else {
+            timer = router.loop.schedule(ROUND_DELAY_NANOS, () -> {
+                roundReasons.values().removeIf(reason -> reason != Reason.EXPIRED);
+                advance();
+            });
+        }
+    }
+
+    private void onResponse(int nodeId, Message response) {
+        switch (response) {
+            case ViewMessage.Rows(Page page) -> {
+                penalizeNodesAskedBefore(nodeId);
+                router.recordLatency(router.loop.nowNanos() - startNanos);
+                cancel();
+                callback.onPage(page);
+            }
+            case ViewMessage.Failed(SqlError error) -> fail(error);
+            case ViewMessage.Declined(Reason reason) -> onDeclined(nodeId, reason);
+            default -> throw new IllegalStateException("unexpected response to a view read: " + response);
+        }
+    }
+
+    private void penalizeNodesAskedBefore(int answeringNodeId) {
+        for (int nodeId : callsByNodeId.keySet()) {
+            if (nodeId == answeringNodeId) {
+                return;
+            }
+            router.penalize(nodeId);
+        }
+    }
+
+    private void onDeclined(int nodeId, Reason reason) {
+        callsByNodeId.remove(nodeId);
+        roundReasons.put(nodeId, reason);
+        hasBehindReplica |= reason == Reason.BEHIND;
+        router.penalize(nodeId);
+        advance();
+    }
+
+    private void fail(SqlError error) {
+        cancel();
+        callback.onError(error);
+    }
+
+    private SqlError createError(Reason reason, Dataflow dataflow) {
+        String subject = "partition " + query.request().partition() + " of view \""
+                + dataflow.definition().relationName() + "\"";
+        return ReadErrors.create(reason, subject, query.request().cut());
+    }
+}

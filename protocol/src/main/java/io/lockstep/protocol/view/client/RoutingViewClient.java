@@ -1,0 +1,84 @@
+package io.lockstep.protocol.view.client;
+
+import com.google.common.base.Suppliers;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.view.LocalViews;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.PreparedRead;
+import io.lockstep.protocol.view.ReadCallback;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.ViewClient;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads from the local replica when it can answer, and otherwise from the best reachable one. */
+public final class RoutingViewClient implements ViewClient {
+    private static final Codec<ReadShape> SHAPE_CODEC = Codec.of(ReadShape.class);
+
+    private final int lane;
+    private final LocalViews localViews;
+    private final ReplicaRouter router;
+    private final SharedReads sharedReads;
+    private final CutPins pins;
+
+    public RoutingViewClient(NodeRuntime runtime, int lane, ClusterView cluster, LocalViews localViews) {
+        this.lane = lane;
+        this.localViews = localViews;
+        RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
+        router = new ReplicaRouter(rpc, cluster);
+        sharedReads = new SharedReads(router);
+        pins = new CutPins(rpc.endpoint(), cluster);
+    }
+
+    @Override
+    public PreparedRead prepare(ReadShape shape) {
+        return new RoutedShape(shape);
+    }
+
+    @Override
+    public Cancellable pinCut(long cut) {
+        return pins.add(cut);
+    }
+
+    private final class RoutedShape implements PreparedRead {
+        private final long dataflowId;
+        private final LocalViews.LocalRead localRead;
+        private final Supplier<byte[]> encodedShape;
+
+        RoutedShape(ReadShape shape) {
+            dataflowId = shape.dataflowId();
+            localRead = localViews.prepare(lane, shape);
+            encodedShape = Suppliers.memoize(() -> SHAPE_CODEC.encode(shape));
+        }
+
+        @Override
+        public @Nullable Page tryRead(ReadRequest request, ByteWriter output) {
+            Page page = localRead.tryRead(request, false, output);
+            return page != null ? page : tryFallbacks(request, output);
+        }
+
+        private @Nullable Page tryFallbacks(ReadRequest request, ByteWriter output) {
+            Page shared = sharedReads.findResult(createQuery(request));
+            if (shared != null) {
+                output.writeBytes(shared.rows());
+                return new Page(shared.cut(), shared.rowCount(), new byte[0], null);
+            }
+            return router.acceptsLag(dataflowId) ? localRead.tryRead(request, true, output) : null;
+        }
+
+        @Override
+        public Cancellable read(ReadRequest request, long timeoutNanos, ReadCallback callback) {
+            return sharedReads.read(createQuery(request), timeoutNanos, callback);
+        }
+
+        private ViewQuery createQuery(ReadRequest request) {
+            return new ViewQuery(dataflowId, encodedShape.get(), request);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.lockstep.protocol.view.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadCallback;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.SqlError;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a remote result among reads of the same rows, so that every gateway helps to serve a hot key. A result is
+ * exact at its cut, so any read whose minimum cut it reaches may use it; the age limit only bounds staleness.
+ */
+final class SharedReads {
+    private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(20);
+    /** After this age one read fetches a new result, while the others keep using the old one. */
+    private static final long REFRESH_AGE_NANOS = MILLISECONDS.toNanos(5);
+
+    private static final int SLOT_COUNT = 256;
+    private static final int MAX_RESULT_BYTES = 16 << 10;
+
+    private static final class Result {
+        final ViewQuery query;
+        final Page page;
+        final long receivedNanos;
+        boolean isRefreshing;
+        boolean isHot;
+
+        Result(ViewQuery query, Page page, long receivedNanos) {
+            this.query = query;
+            this.page = page;
+            this.receivedNanos = receivedNanos;
+        }
+    }
+
+    private final ReplicaRouter router;
+    /** A direct-mapped cache. */
+    private final @Nullable Result[] results = new Result[SLOT_COUNT];
+
+    SharedReads(ReplicaRouter router) {
+        this.router = router;
+    }
+
+    @Nullable
+    Page findResult(ViewQuery query) {
+        Result result = results[getSlot(query)];
+        if (result == null
+                || query.request().isExactCut()
+                || result.page.cut() < query.request().cut()
+                || !isSameRange(result.query, query)) {
+            return null;
+        }
+        result.isHot = true;
+        long ageNanos = router.loop.nowNanos() - result.receivedNanos;
+        if (ageNanos > MAX_AGE_NANOS || (ageNanos > REFRESH_AGE_NANOS && !result.isRefreshing)) {
+            result.isRefreshing = true;
+            return null;
+        }
+        return result.page;
+    }
+
+    Cancellable read(ViewQuery query, long timeoutNanos, ReadCallback callback) {
+        return RoutedRead.start(router, query, timeoutNanos, new ReadCallback() {
+            @Override
+            public void onPage(Page page) {
+                if (!query.request().isExactCut() && page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
+                    storeResult(new Result(query, page, router.loop.nowNanos()));
+                }
+                callback.onPage(page);
+            }
+
+            @Override
+            public void onError(SqlError error) {
+                callback.onError(error);
+            }
+
+            @Override
+            public void onDataflowRetired() {
+                callback.onDataflowRetired();
+            }
+        });
+    }
+
+    private void storeResult(Result result) {
+        int slot = getSlot(result.query);
+        Result previous = results[slot];
+        if (previous != null && isSameRange(previous.query, result.query)) {
+            result.isHot = previous.isHot;
+        } else if (previous != null
+                && previous.isHot
+                && result.receivedNanos - previous.receivedNanos < MAX_AGE_NANOS) {
+            return;
+        }
+        results[slot] = result;
+    }
+
+    private static int getSlot(ViewQuery query) {
+        return Math.floorMod(
+                31 * Arrays.hashCode(query.shape())
+                        + Arrays.hashCode(query.request().from()),
+                SLOT_COUNT);
+    }
+
+    private static boolean isSameRange(ViewQuery leftQuery, ViewQuery rightQuery) {
+        ReadRequest left = leftQuery.request();
+        ReadRequest right = rightQuery.request();
+        return Arrays.equals(left.from(), right.from())
+                && Arrays.equals(left.to(), right.to())
+                && left.partition() == right.partition()
+                && left.isReverse() == right.isReverse()
+                && left.offset() == right.offset()
+                && left.limit() == right.limit()
+                && Arrays.equals(leftQuery.shape(), rightQuery.shape());
+    }
+}

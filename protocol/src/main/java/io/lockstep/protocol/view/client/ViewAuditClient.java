@@ -1,0 +1,215 @@
+package io.lockstep.protocol.view.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.ReplicaId;
+import io.lockstep.protocol.view.RowDigests;
+import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.protocol.view.ViewMessage.Reason;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.SqlError;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Inspects one specific replica through its ordinary read path. The caller holds a pin on the cut. Each operation ends
+ * with exactly one callback.
+ */
+public final class ViewAuditClient {
+    private static final long REPLICA_WAIT_NANOS = SECONDS.toNanos(1);
+    private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    private static final int MAX_ATTEMPTS = 5;
+
+    private final RpcEndpoint rpc;
+    private final EventLoop loop;
+    private final int lane;
+
+    public ViewAuditClient(NodeRuntime runtime, int lane) {
+        this.lane = lane;
+        loop = runtime.loop(lane);
+        rpc = RpcEndpoint.bindClient(runtime.network(), lane);
+    }
+
+    /** Digests every row that the replica serves at {@code cut}, pausing for {@code pauseNanos} after each page. */
+    public Cancellable computeDigests(
+            ReplicaId replica,
+            int columnCount,
+            long cut,
+            int bucketCount,
+            long pauseNanos,
+            Consumer<RowDigests> onSuccess,
+            Consumer<SqlError> onError) {
+        RowDigests digests = RowDigests.createEmpty(bucketCount);
+        Predicate<Page> addPage = page -> {
+            ByteReader hashes = new ByteReader(page.rows());
+            while (hashes.hasRemaining()) {
+                digests.addRowHash(hashes.readLong());
+            }
+            return true;
+        };
+        byte[] shape = encodeShape(replica, columnCount, new RowEncoding.RowHashes());
+        return startScan(
+                new Scan(
+                        replica,
+                        shape,
+                        pauseNanos,
+                        addPage,
+                        () -> onSuccess.accept(digests),
+                        onError,
+                        new AtomicBoolean()),
+                cut);
+    }
+
+    /** Returns at most {@code maxRows} of the rows in {@code buckets}. */
+    public Cancellable readBucketRows(
+            ReplicaId replica,
+            int columnCount,
+            long cut,
+            RowEncoding.BucketRows buckets,
+            int maxRows,
+            Consumer<List<Object[]>> onSuccess,
+            Consumer<SqlError> onError) {
+        List<Object[]> rows = new ArrayList<>();
+        Predicate<Page> addPage = page -> {
+            page.decodeRows().stream().limit(maxRows - rows.size()).forEach(rows::add);
+            return rows.size() < maxRows;
+        };
+        byte[] shape = encodeShape(replica, columnCount, buckets);
+        return startScan(
+                new Scan(replica, shape, 0, addPage, () -> onSuccess.accept(rows), onError, new AtomicBoolean()), cut);
+    }
+
+    /** Reports whether the stored copies of the cached blocks, which a digest does not read, equal the memory. */
+    public void verifyStorage(
+            ReplicaId replica, long pauseNanos, Consumer<Boolean> onSuccess, Consumer<SqlError> onError) {
+        verifyBlocks(new ViewMessage.VerifyStorage(replica, 0), pauseNanos, onSuccess, onError);
+    }
+
+    /** Makes the replica stop serving, discard its state and copy a sibling. Without one, the controller rebuilds. */
+    public void quarantine(ReplicaId replica, Runnable onSuccess, Consumer<SqlError> onError) {
+        new Call(replica, new ViewMessage.Quarantine(replica), _ -> onSuccess.run(), onError).send();
+    }
+
+    private record Scan(
+            ReplicaId replica,
+            byte[] shape,
+            long pauseNanos,
+            Predicate<Page> addPage,
+            Runnable onEnd,
+            Consumer<SqlError> onError,
+            AtomicBoolean isCancelled) {
+        <T> Consumer<T> unlessCancelled(Consumer<T> callback) {
+            return value -> {
+                if (!isCancelled.get()) {
+                    callback.accept(value);
+                }
+            };
+        }
+    }
+
+    private Cancellable startScan(Scan scan, long cut) {
+        readPages(scan, ReadRequest.ofPartition(scan.replica().partition(), cut));
+        return () -> scan.isCancelled().set(true);
+    }
+
+    private void readPages(Scan scan, ReadRequest request) {
+        Consumer<Message> onResponse = response -> {
+            Page page = ((ViewMessage.Rows) response).page();
+            ReadRequest next = page.next();
+            if (scan.addPage().test(page) && next != null) {
+                loop.schedule(scan.pauseNanos(), () -> readPages(scan, next));
+            } else {
+                scan.onEnd().run();
+            }
+        };
+        var read = new ViewMessage.Read(scan.shape(), request, REPLICA_WAIT_NANOS, true);
+        new Call(scan.replica(), read, scan.unlessCancelled(onResponse), scan.unlessCancelled(scan.onError())).send();
+    }
+
+    private void verifyBlocks(
+            ViewMessage.VerifyStorage request,
+            long pauseNanos,
+            Consumer<Boolean> onSuccess,
+            Consumer<SqlError> onError) {
+        Consumer<Message> onResponse = response -> {
+            var result = (ViewMessage.StorageVerified) response;
+            if (result.isEqual() && result.nextPosition() != 0) {
+                var next = new ViewMessage.VerifyStorage(request.replica(), result.nextPosition());
+                loop.schedule(pauseNanos, () -> verifyBlocks(next, pauseNanos, onSuccess, onError));
+            } else {
+                onSuccess.accept(result.isEqual());
+            }
+        };
+        new Call(request.replica(), request, onResponse, onError).send();
+    }
+
+    private static byte[] encodeShape(ReplicaId replica, int columnCount, RowEncoding encoding) {
+        return Codec.of(ReadShape.class)
+                .encode(new ReadShape(
+                        replica.dataflowId(),
+                        IntStream.range(0, columnCount).boxed().toList(),
+                        encoding));
+    }
+
+    /** One request, repeated while it times out or the replica has not reached the cut. */
+    private final class Call {
+        private final ReplicaId replica;
+        private final ViewMessage request;
+        private final Consumer<Message> onSuccess;
+        private final Consumer<SqlError> onError;
+        private int attemptCount;
+
+        Call(ReplicaId replica, ViewMessage request, Consumer<Message> onSuccess, Consumer<SqlError> onError) {
+            this.replica = replica;
+            this.request = request;
+            this.onSuccess = onSuccess;
+            this.onError = onError;
+        }
+
+        void send() {
+            attemptCount++;
+            Address address = request instanceof ViewMessage.Read
+                    ? Service.VIEW_READ.addressOn(replica.nodeId(), lane)
+                    : Service.VIEW.addressOn(replica.nodeId());
+            rpc.call(
+                    address, request, CALL_TIMEOUT_NANOS, this::onResponse, () -> onDeclined(Reason.UNAVAILABLE, true));
+        }
+
+        private void onResponse(Message response) {
+            switch (response) {
+                case ViewMessage.Failed(SqlError error) -> onError.accept(error);
+                case ViewMessage.Declined(Reason reason) -> onDeclined(reason, reason == Reason.BEHIND);
+                default -> onSuccess.accept(response);
+            }
+        }
+
+        private void onDeclined(Reason reason, boolean isRetryable) {
+            if (isRetryable && attemptCount < MAX_ATTEMPTS) {
+                send();
+                return;
+            }
+            String subject = "partition %d of dataflow %d on node %d"
+                    .formatted(replica.partition(), replica.dataflowId(), replica.nodeId());
+            onError.accept(ReadErrors.create(
+                    reason,
+                    subject,
+                    request instanceof ViewMessage.Read read ? read.request().cut() : 0));
+        }
+    }
+}

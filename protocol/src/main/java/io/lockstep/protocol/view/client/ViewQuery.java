@@ -1,0 +1,6 @@
+package io.lockstep.protocol.view.client;
+
+import io.lockstep.protocol.view.ReadRequest;
+
+/** A request together with its encoded {@code ReadShape}. */
+record ViewQuery(long dataflowId, byte[] shape, ReadRequest request) {}

@@ -1,0 +1,64 @@
+package io.lockstep.view;
+
+import io.lockstep.view.read.ReadableReplicas;
+import io.lockstep.view.replica.MemoryBudget;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.LoadedBlock;
+import io.lockstep.view.table.PartitionKey;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the view writer shares with other threads. */
+final class PublishedReplicas implements ReadableReplicas {
+    private static final int MAX_OFFERED_READS = 1024;
+
+    private final BiConsumer<IndexTables, Exception> onCorruption;
+    private final Queue<Collection<LoadedBlock>> offeredBlocks = new ArrayBlockingQueue<>(MAX_OFFERED_READS);
+    private volatile Map<PartitionKey, IndexTables> tablesByKey = Map.of();
+    private volatile long commonCut;
+
+    PublishedReplicas(BiConsumer<IndexTables, Exception> onCorruption) {
+        this.onCorruption = onCorruption;
+    }
+
+    @Override
+    public @Nullable IndexTables findTables(PartitionKey key) {
+        return tablesByKey.get(key);
+    }
+
+    @Override
+    public long getCommonCut() {
+        return commonCut;
+    }
+
+    @Override
+    public void offerBlocks(Collection<LoadedBlock> blocks) {
+        offeredBlocks.offer(blocks);
+    }
+
+    @Override
+    public void reportCorruption(IndexTables tables, Exception cause) {
+        onCorruption.accept(tables, cause);
+    }
+
+    void setTables(Map<PartitionKey, IndexTables> value) {
+        tablesByKey = value;
+    }
+
+    void setCommonCut(long cut) {
+        commonCut = cut;
+    }
+
+    /** Caches the blocks that readers have offered, as far as the memory allows. */
+    void installOfferedBlocks(MemoryBudget memory) {
+        for (Collection<LoadedBlock> blocks = offeredBlocks.poll(); blocks != null; blocks = offeredBlocks.poll()) {
+            if (!memory.isExhausted()) {
+                blocks.forEach(LoadedBlock::install);
+            }
+        }
+    }
+}

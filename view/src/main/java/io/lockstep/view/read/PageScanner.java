@@ -1,0 +1,161 @@
+package io.lockstep.view.read;
+
+import com.google.common.math.LongMath;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.view.table.BlockAccess;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.RowCursor;
+import io.lockstep.view.table.SortedTable;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Produces one bounded page of a read. It owns the buffers of one reader, and runs inside that reader's epoch guard. */
+final class PageScanner {
+    private static final int MAX_PAGE_BYTES = 256 << 10;
+    /** Bounds the time that one page occupies an event loop, also when the rows are skipped or invisible. */
+    private static final int MAX_PAGE_ENTRIES = 4096;
+
+    private static final byte[] EMPTY = {};
+
+    private final RowCursor cursor;
+    private final RowBatch batch;
+    private final RowWriter rowWriter = new RowWriter();
+    private long remainingOffset;
+    private long remainingLimit;
+    private int rowCount;
+    private int entryCount;
+    private int outputLimit;
+
+    PageScanner(BlockAccess access) {
+        cursor = new RowCursor(access);
+        batch = new RowBatch(access);
+    }
+
+    /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
+    Page scan(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
+        remainingOffset = request.offset();
+        remainingLimit = request.limit();
+        rowCount = 0;
+        entryCount = 0;
+        outputLimit = output.size() + MAX_PAGE_BYTES;
+        ReadRequest next = remainingLimit > 0 ? scanRows(program, tables, request, cut, output) : null;
+        return new Page(cut, rowCount, EMPTY, next);
+    }
+
+    private @Nullable ReadRequest scanRows(
+            ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
+        cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse());
+        while (true) {
+            boolean hasMore = fillBatch(program, cut);
+            batch.joinLookups(program, tables, cut);
+            for (int row = 0; row < batch.size(); row++) {
+                if (!writeCopies(program, row, output)) {
+                    return continueAt(tables, request, cut, batch.copyEntryKey(row), true);
+                }
+                if (remainingLimit == 0) {
+                    checkErrorsThroughRow(tables, request, cut, row);
+                    return null;
+                }
+            }
+            if (!hasMore) {
+                checkErrors(tables, request.from(), request.to(), cut);
+                return null;
+            }
+            if (entryCount >= MAX_PAGE_ENTRIES) {
+                return continueAt(
+                        tables,
+                        request,
+                        cut,
+                        Arrays.copyOfRange(cursor.getBytes(), cursor.getKeyStart(), cursor.getRowEnd()),
+                        false);
+            }
+        }
+    }
+
+    /** Returns false if the range is exhausted. */
+    private boolean fillBatch(ReadProgram program, long cut) {
+        batch.reset(program);
+        long targetSize = Math.min(RowBatch.CAPACITY, LongMath.saturatedAdd(remainingOffset, remainingLimit));
+        while (batch.size() < targetSize && entryCount < MAX_PAGE_ENTRIES) {
+            if (!cursor.next()) {
+                return false;
+            }
+            entryCount++;
+            long weight = cursor.readWeight(cut);
+            if (weight > 0) {
+                batch.add(cursor, weight);
+            }
+        }
+        return true;
+    }
+
+    /** Returns false if the page is full. {@link #remainingOffset} is then the number of copies already consumed. */
+    private boolean writeCopies(ReadProgram program, int row, ByteWriter output) {
+        long weight = batch.getWeight(row);
+        long copy = Math.min(remainingOffset, weight);
+        remainingOffset -= copy;
+        for (; copy < weight && remainingLimit > 0; copy++) {
+            if (output.size() >= outputLimit) {
+                remainingOffset = copy;
+                return false;
+            }
+            if (!rowWriter.writeRow(program, batch, row, output)) {
+                break;
+            }
+            rowCount++;
+            remainingLimit--;
+        }
+        return true;
+    }
+
+    private ReadRequest continueAt(
+            IndexTables tables, ReadRequest request, long cut, byte[] entryKey, boolean isInclusive) {
+        // Appending a zero byte gives the smallest key above the entry.
+        byte[] boundary = isInclusive == request.isReverse() ? Arrays.copyOf(entryKey, entryKey.length + 1) : entryKey;
+        checkErrorsUpTo(tables, request, cut, boundary);
+        byte[] from = request.isReverse() ? request.from() : boundary;
+        byte[] to = request.isReverse() ? boundary : request.to();
+        return new ReadRequest(
+                request.partition(), from, to, request.isReverse(), remainingOffset, remainingLimit, cut, true);
+    }
+
+    private void checkErrorsThroughRow(IndexTables tables, ReadRequest request, long cut, int row) {
+        if (tables.mayHaveErrors()) {
+            byte[] indexKey = batch.copyIndexKey(row);
+            checkErrorsUpTo(tables, request, cut, request.isReverse() ? indexKey : KeyCodec.prefixEnd(indexKey));
+        }
+    }
+
+    private void checkErrorsUpTo(IndexTables tables, ReadRequest request, long cut, byte[] boundary) {
+        checkErrors(
+                tables,
+                request.isReverse() ? boundary : request.from(),
+                request.isReverse() ? request.to() : boundary,
+                cut);
+    }
+
+    private void checkErrors(IndexTables tables, byte[] from, byte @Nullable [] to, long cut) {
+        if (tables.mayHaveErrors()) {
+            throwFirstError(tables.getPartitionErrors(), EMPTY, null, cut);
+            throwFirstError(tables.getRangeErrors(), from, to, cut);
+        }
+    }
+
+    private void throwFirstError(SortedTable errors, byte[] from, byte @Nullable [] to, long cut) {
+        cursor.open(errors, from, to, false);
+        while (cursor.next()) {
+            if (cursor.readWeight(cut) > 0) {
+                var encoded = new ByteReader(
+                        cursor.getBytes(), cursor.getRowStart(), cursor.getRowEnd() - cursor.getRowStart());
+                throw new SqlException(Codec.of(SqlError.class).read(encoded));
+            }
+        }
+    }
+}

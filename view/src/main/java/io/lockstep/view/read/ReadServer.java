@@ -1,0 +1,172 @@
+package io.lockstep.view.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.protocol.view.ViewMessage.Reason;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlException;
+import io.lockstep.storage.ByteKey;
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the read messages of one event loop. A read that needs a later cut or the disk waits in a bounded queue. */
+final class ReadServer {
+    private static final int MAX_CACHED_SHAPES = 1024;
+    private static final int MAX_WAITING_READS = 8192;
+    private static final int MAX_DISK_READS = 8;
+    /** Polling covers timeouts and the progress of the cluster feed. A published cut wakes the waiters at once. */
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+    private record PendingRead(
+            ShapeReader shape, ViewMessage.Read read, long startNanos, Consumer<Message> responder) {}
+
+    private final EventLoop loop;
+    private final ReadService service;
+    private final Counter diskReadCounter;
+    private final GuardedReader reader;
+    private final ByteWriter output = new ByteWriter();
+    private final LinkedHashMap<ByteKey, ShapeReader> shapes = new LinkedHashMap<>();
+    private final ArrayDeque<PendingRead> cutWaiters = new ArrayDeque<>();
+    private final ArrayDeque<PendingRead> diskWaiters = new ArrayDeque<>();
+    private final AtomicBoolean needsWakeUp = new AtomicBoolean();
+    private boolean isPollScheduled;
+    private int diskReadCount;
+
+    ReadServer(EventLoop loop, ReadService service, Counter diskReadCounter) {
+        this.loop = loop;
+        this.service = service;
+        this.diskReadCounter = diskReadCounter;
+        reader = new GuardedReader(service.reclaimer, null);
+    }
+
+    ShapeReader prepare(ReadShape shape) {
+        return new ShapeReader(shape, service, reader);
+    }
+
+    void onRead(ViewMessage.Read read, Consumer<Message> responder) {
+        ShapeReader shape = shapes.computeIfAbsent(
+                new ByteKey(read.shape()),
+                key -> prepare(Codec.of(ReadShape.class).decode(key.bytes())));
+        if (shapes.size() > MAX_CACHED_SHAPES) {
+            shapes.pollFirstEntry();
+        }
+        execute(new PendingRead(shape, read, loop.nowNanos(), responder));
+    }
+
+    /** Thread-safe. */
+    void wakeWaiters() {
+        if (needsWakeUp.get() && needsWakeUp.getAndSet(false)) {
+            loop.execute(this::retryCutWaiters);
+        }
+    }
+
+    private void execute(PendingRead pending) {
+        switch (pending.shape().resolve(pending.read().request(), pending.read().acceptsLag())) {
+            case ShapeReader.ReadableCut readable -> readFromMemory(pending, readable);
+            case ShapeReader.Unreadable(Reason reason) -> {
+                if (reason == Reason.BEHIND
+                        && loop.nowNanos() - pending.startNanos()
+                                < pending.read().maxWaitNanos()) {
+                    awaitCut(pending);
+                } else {
+                    pending.responder().accept(new ViewMessage.Declined(reason));
+                }
+            }
+        }
+    }
+
+    private void readFromMemory(PendingRead pending, ShapeReader.ReadableCut readable) {
+        output.reset();
+        Message response = createResponse(
+                () -> pending.shape().tryRead(readable, pending.read().request(), output), output);
+        if (response != null) {
+            pending.responder().accept(response);
+        } else if (diskReadCount >= MAX_DISK_READS) {
+            enqueue(diskWaiters, pending);
+        } else {
+            diskReadCount++;
+            diskReadCounter.increment();
+            loop.runBlocking(
+                    () -> readFromDisk(readable, pending.read().request()),
+                    result -> finishDiskRead(pending, result),
+                    failure -> {
+                        service.replicas.reportCorruption(readable.tables(), failure);
+                        finishDiskRead(pending, Optional.of(new ViewMessage.Declined(Reason.UNAVAILABLE)));
+                    });
+        }
+    }
+
+    /** Repeats the whole read on a blocking thread, so that it completes however small the cache is. */
+    private Optional<Message> readFromDisk(ShapeReader.ReadableCut readable, ReadRequest request) {
+        try (var diskReader =
+                new GuardedReader(service.reclaimer, readable.tables().getBlockSource())) {
+            ByteWriter rows = new ByteWriter(4096);
+            Message response = createResponse(
+                    () -> diskReader.read(readable.program(), readable.tables(), request, readable.cut(), rows), rows);
+            boolean isScan = response instanceof ViewMessage.Rows(Page page) && page.next() != null;
+            if (!isScan) {
+                service.replicas.offerBlocks(diskReader.getLoadedBlocks());
+            }
+            return Optional.ofNullable(response);
+        }
+    }
+
+    private void finishDiskRead(PendingRead pending, Optional<Message> response) {
+        diskReadCount--;
+        response.ifPresentOrElse(pending.responder(), () -> execute(pending));
+        while (diskReadCount < MAX_DISK_READS && !diskWaiters.isEmpty()) {
+            execute(diskWaiters.remove());
+        }
+    }
+
+    private static @Nullable Message createResponse(Supplier<@Nullable Page> read, ByteWriter rows) {
+        try {
+            Page page = read.get();
+            return page == null
+                    ? null
+                    : new ViewMessage.Rows(new Page(page.cut(), page.rowCount(), rows.toByteArray(), page.next()));
+        } catch (SqlException rowError) {
+            return new ViewMessage.Failed(rowError.error());
+        }
+    }
+
+    private void awaitCut(PendingRead pending) {
+        enqueue(cutWaiters, pending);
+        needsWakeUp.set(true);
+        if (!isPollScheduled) {
+            isPollScheduled = true;
+            loop.schedule(POLL_INTERVAL_NANOS, () -> {
+                isPollScheduled = false;
+                retryCutWaiters();
+            });
+        }
+    }
+
+    private void retryCutWaiters() {
+        for (int remaining = cutWaiters.size(); remaining > 0; remaining--) {
+            execute(cutWaiters.remove());
+        }
+    }
+
+    private static void enqueue(Queue<PendingRead> queue, PendingRead pending) {
+        if (queue.size() < MAX_WAITING_READS) {
+            queue.add(pending);
+        } else {
+            pending.responder().accept(new ViewMessage.Declined(Reason.OVERLOADED));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package io.lockstep.view.read;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.view.LocalViews;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.view.memory.EpochReclaimer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Serves reads of this node's replicas on every event loop, for local callers and for other nodes. */
+public final class ReadService implements LocalViews {
+    final ClusterView cluster;
+    final ReadableReplicas replicas;
+    final EpochReclaimer reclaimer;
+    private final List<ReadServer> servers = new ArrayList<>();
+
+    public ReadService(NodeRuntime runtime, ClusterView cluster, ReadableReplicas replicas, EpochReclaimer reclaimer) {
+        this.cluster = cluster;
+        this.replicas = replicas;
+        this.reclaimer = reclaimer;
+        for (int index = 0; index < runtime.loopCount(); index++) {
+            servers.add(
+                    new ReadServer(runtime.loop(index), this, runtime.metrics().counter("lockstep.view.disk.reads")));
+        }
+        for (int lane = 0; lane < NodeRuntime.LANE_COUNT; lane++) {
+            ReadServer server = getServer(lane);
+            RpcEndpoint.bind(
+                    runtime.network(), Service.VIEW_READ.addressOn(runtime.nodeId(), lane), (_, request, responder) -> {
+                        if (request instanceof ViewMessage.Read read) {
+                            server.onRead(read, responder);
+                        }
+                    });
+        }
+    }
+
+    @Override
+    public LocalRead prepare(int lane, ReadShape shape) {
+        return getServer(lane).prepare(shape);
+    }
+
+    /** Wakes the reads that wait for a cut. Thread-safe. */
+    public void onCutPublished() {
+        servers.forEach(ReadServer::wakeWaiters);
+    }
+
+    private ReadServer getServer(int lane) {
+        return servers.get(lane % servers.size());
+    }
+}

@@ -1,0 +1,22 @@
+package io.lockstep.view.read;
+
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.LoadedBlock;
+import io.lockstep.view.table.PartitionKey;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** What the read path needs from the node's view writer. Thread-safe. */
+public interface ReadableReplicas {
+    @Nullable
+    IndexTables findTables(PartitionKey key);
+
+    /** Returns the newest cut that all the up-to-date replicas on this node have, so that a session's next read never waits. */
+    long getCommonCut();
+
+    /** Offers blocks that a reader has loaded to the cache. */
+    void offerBlocks(Collection<LoadedBlock> blocks);
+
+    /** Reports that the content of {@code tables} cannot be read. */
+    void reportCorruption(IndexTables tables, Exception cause);
+}

@@ -1,0 +1,120 @@
+package io.lockstep.view.read;
+
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.view.LocalViews;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.ViewMessage.Reason;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.IndexTables.Availability;
+import io.lockstep.view.table.PartitionKey;
+import io.lockstep.view.table.Retention;
+import org.jspecify.annotations.Nullable;
+
+/** Executes one {@link ReadShape} on one event loop: it finds the replica and chooses the cut. */
+final class ShapeReader implements LocalViews.LocalRead {
+    /** The outcome of {@link #resolve}. */
+    sealed interface Resolution {}
+
+    record ReadableCut(ReadProgram program, IndexTables tables, long cut) implements Resolution {}
+
+    record Unreadable(Reason reason) implements Resolution {}
+
+    private final ReadShape shape;
+    private final ReadService service;
+    private final GuardedReader reader;
+    private long metadataVersion = -1;
+    private @Nullable Dataflow dataflow;
+    private @Nullable ReadProgram program;
+    private @Nullable IndexTables[] tablesByPartition = {};
+
+    ShapeReader(ReadShape shape, ReadService service, GuardedReader reader) {
+        this.shape = shape;
+        this.service = service;
+        this.reader = reader;
+    }
+
+    @Override
+    public @Nullable Page tryRead(ReadRequest request, boolean acceptsLag, ByteWriter output) {
+        return resolve(request, acceptsLag) instanceof ReadableCut readable ? tryRead(readable, request, output) : null;
+    }
+
+    @Nullable
+    Page tryRead(ReadableCut readable, ReadRequest request, ByteWriter output) {
+        try {
+            return reader.read(readable.program(), readable.tables(), request, readable.cut(), output);
+        } catch (SqlException rowError) {
+            throw rowError;
+        } catch (RuntimeException failure) {
+            service.replicas.reportCorruption(readable.tables(), failure);
+            return null;
+        }
+    }
+
+    Resolution resolve(ReadRequest request, boolean acceptsLag) {
+        // The metadata is known to describe only the cuts up to one that was read before it.
+        long knownCut = service.cluster.latestCut().number();
+        refreshDataflow();
+        if (dataflow == null) {
+            return new Unreadable(request.cut() > knownCut ? Reason.BEHIND : Reason.UNAVAILABLE);
+        }
+        if (request.cut() >= dataflow.retiredAtCut()
+                || (request.isExactCut() && request.cut() <= knownCut && !dataflow.isReadableAt(request.cut()))) {
+            return new Unreadable(Reason.RETIRED);
+        }
+        IndexTables tables = findTables(request.partition());
+        Availability availability = tables == null ? Availability.CLOSED : tables.getAvailability();
+        if (tables == null || availability == Availability.CATCHING_UP || availability == Availability.CLOSED) {
+            return new Unreadable(Reason.UNAVAILABLE);
+        }
+        Resolution resolution = chooseCut(dataflow, tables, request, knownCut);
+        boolean isTooStale = availability == Availability.LAGGING && !acceptsLag && !request.isExactCut();
+        return isTooStale && resolution instanceof ReadableCut ? new Unreadable(Reason.LAGGING) : resolution;
+    }
+
+    private Resolution chooseCut(Dataflow current, IndexTables tables, ReadRequest request, long knownCut) {
+        Retention retention = tables.getRetention();
+        long newestCut = Math.min(tables.getPublishedCut(), Math.min(knownCut, current.retiredAtCut() - 1));
+        long cut = request.cut();
+        if (!request.isExactCut()) {
+            long oldestCut = Math.max(cut, Math.max(current.activeFromCut(), retention.horizon()));
+            cut = Math.max(oldestCut, Math.min(service.replicas.getCommonCut(), newestCut));
+        }
+        if (cut > newestCut) {
+            return new Unreadable(
+                    cut >= current.retiredAtCut() && current.state() == Dataflow.State.RETIRED
+                            ? Reason.RETIRED
+                            : Reason.BEHIND);
+        }
+        if (!retention.contains(cut)) {
+            return new Unreadable(Reason.EXPIRED);
+        }
+        if (program == null) {
+            program = new ReadProgram(tables.getLayout(), shape);
+        }
+        return new ReadableCut(program, tables, cut);
+    }
+
+    private void refreshDataflow() {
+        ClusterMetadata metadata = service.cluster.metadata();
+        if (metadata.version() != metadataVersion) {
+            metadataVersion = metadata.version();
+            dataflow = metadata.dataflows().get(shape.dataflowId());
+            tablesByPartition =
+                    new IndexTables[dataflow == null ? 0 : dataflow.definition().viewPartitions()];
+        }
+    }
+
+    private @Nullable IndexTables findTables(int partition) {
+        IndexTables tables = tablesByPartition[partition];
+        if (tables == null || tables.getAvailability() == Availability.CLOSED) {
+            tables = service.replicas.findTables(new PartitionKey(shape.dataflowId(), partition));
+            tablesByPartition[partition] = tables;
+        }
+        return tables;
+    }
+}

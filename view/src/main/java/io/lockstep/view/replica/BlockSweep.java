@@ -1,0 +1,46 @@
+package io.lockstep.view.replica;
+
+import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.IndexTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A position in a pass over all the blocks of a replica, which may change between steps. */
+final class BlockSweep {
+    private int tableIndex;
+    private int blockId;
+
+    /** Resumes at a result of {@link #getPosition}, or starts at 0. */
+    BlockSweep(long position) {
+        tableIndex = (int) (position >>> Integer.SIZE);
+        blockId = (int) position;
+    }
+
+    long getPosition() {
+        return ((long) tableIndex << Integer.SIZE) + blockId;
+    }
+
+    boolean isFinished(IndexTables tables) {
+        return tableIndex >= tables.listTables().size();
+    }
+
+    /** Visits the next {@code blockCount} blocks, and returns the results that are not null. */
+    <T> List<T> collect(IndexTables tables, int blockCount, BiFunction<BlockTable, Integer, @Nullable T> selector) {
+        List<T> results = new ArrayList<>();
+        for (int i = 0; i < blockCount && !isFinished(tables); i++) {
+            BlockTable blocks = tables.listTables().get(tableIndex).getBlocks();
+            if (blockId >= blocks.getIdLimit()) {
+                tableIndex++;
+                blockId = 0;
+                continue;
+            }
+            T result = selector.apply(blocks, blockId++);
+            if (result != null) {
+                results.add(result);
+            }
+        }
+        return results;
+    }
+}

@@ -1,0 +1,83 @@
+package io.lockstep.view.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.runtime.Address;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.Retention;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Decides which cuts the replicas of a node retain, from the recent progress of the cluster and from leased pins. */
+public final class CutHistory {
+    public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+    private static final int HISTORY_TICKS = 20;
+    private static final int MAX_LAG_TICKS = 10;
+
+    private record Lease(ViewMessage.PinCuts pins, long renewedNanos) {}
+
+    /** The latest cut at each of the recent ticks, newest first. */
+    private final long[] recentCuts = new long[HISTORY_TICKS + 1];
+
+    private final Map<Address, Lease> leases = new LinkedHashMap<>();
+    private long[] pinnedCuts = {};
+
+    public CutHistory(long latestCut) {
+        Arrays.fill(recentCuts, latestCut);
+    }
+
+    public void onTick(long latestCut, long nowNanos) {
+        System.arraycopy(recentCuts, 0, recentCuts, 1, HISTORY_TICKS);
+        recentCuts[0] = latestCut;
+        if (leases.values().removeIf(lease -> nowNanos - lease.renewedNanos() > ViewMessage.PinCuts.LEASE_NANOS)) {
+            collectPinnedCuts();
+        }
+    }
+
+    public void onPinCuts(Address sender, ViewMessage.PinCuts pins, long nowNanos) {
+        Lease previous = leases.get(sender);
+        if (previous == null || previous.pins().sequence() < pins.sequence()) {
+            leases.put(sender, new Lease(pins, nowNanos));
+            if (previous == null || !Arrays.equals(previous.pins().cuts(), pins.cuts())) {
+                collectPinnedCuts();
+            }
+        }
+    }
+
+    /** Returns whether a replica at {@code cut} is close enough to the cluster for the other replicas to read at its cut. */
+    public boolean isRecent(long cut) {
+        return cut >= recentCuts[1];
+    }
+
+    boolean isLagging(long cut) {
+        return cut < recentCuts[MAX_LAG_TICKS];
+    }
+
+    /** Lets {@code tables} discard the cuts that are neither recent nor pinned. */
+    void updateRetention(IndexTables tables) {
+        Retention retention = tables.getRetention();
+        long horizon = Math.min(tables.getPublishedCut(), recentCuts[HISTORY_TICKS]);
+        if (horizon > retention.horizon() || hasReleasedPin(retention)) {
+            tables.setRetention(retention.advanceTo(horizon, pinnedCuts));
+        }
+    }
+
+    private void collectPinnedCuts() {
+        pinnedCuts = leases.values().stream()
+                .flatMapToLong(lease -> Arrays.stream(lease.pins().cuts()))
+                .distinct()
+                .sorted()
+                .toArray();
+    }
+
+    private boolean hasReleasedPin(Retention retention) {
+        for (long cut : retention.pinnedCuts()) {
+            if (Arrays.binarySearch(pinnedCuts, cut) < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,103 @@
+package io.lockstep.view.replica;
+
+import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.VersionedTable;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Keeps the replicas of a node within their memory: it evicts clean blocks, and requests checkpoints of dirty ones. */
+public final class MemoryBudget {
+    private static final int MIN_SLAB_BYTES = 16 << 10;
+    private static final int MAX_SLAB_BYTES = 32 << 20;
+    private static final int SLABS_PER_BUDGET = 64;
+    /** The slot, the disk id and the share of a directory, which stay in memory for an evicted block. */
+    private static final int METADATA_BYTES_PER_BLOCK = 40;
+
+    private static final double EVICTION_THRESHOLD = 0.85;
+    private static final double PRELOAD_THRESHOLD = 0.75;
+    private static final double MAX_DIRTY_SHARE = 0.35;
+    private static final int EVICTION_ROUNDS_PER_PASS = 512;
+    private static final int MAX_EVICTION_ROUNDS = 16;
+
+    private final long budgetBytes;
+    private final Arena arena;
+    private final EpochReclaimer reclaimer;
+    private long arenaLimit;
+
+    public MemoryBudget(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+        arenaLimit = budgetBytes;
+        arena = new Arena(
+                Math.clamp(Long.highestOneBit(budgetBytes / SLABS_PER_BUDGET), MIN_SLAB_BYTES, MAX_SLAB_BYTES));
+        reclaimer = new EpochReclaimer(arena);
+    }
+
+    public EpochReclaimer getReclaimer() {
+        return reclaimer;
+    }
+
+    long getFrameBufferBytes() {
+        return Math.clamp(budgetBytes / 32, 16 << 10, 32 << 20);
+    }
+
+    boolean canPreload() {
+        return !exceeds(PRELOAD_THRESHOLD);
+    }
+
+    public boolean isExhausted() {
+        return exceeds(1);
+    }
+
+    /** Frees what it can. Returns false if the replicas must stop applying frames until a checkpoint completes. */
+    public boolean enforce(List<ReplicaWriter> writers) {
+        reclaimer.reclaim();
+        if (arena.getAllocatedBytes() < budgetBytes / 8) {
+            return true;
+        }
+        arenaLimit = Math.max(
+                budgetBytes / 4, budgetBytes - METADATA_BYTES_PER_BLOCK * sum(writers, BlockTable::getIdLimit));
+        if (!exceeds(PRELOAD_THRESHOLD) || writers.isEmpty()) {
+            return true;
+        }
+        long dirtyBytes = sum(writers, BlockTable::getDirtyBytes);
+        boolean needsCheckpoint = dirtyBytes > MAX_DIRTY_SHARE * arenaLimit;
+        if (needsCheckpoint) {
+            Collections.max(
+                            writers,
+                            Comparator.comparingLong(
+                                    writer -> writer.getTables().sumOverBlockTables(BlockTable::getDirtyBytes)))
+                    .requestCheckpoint();
+        }
+        int maxRounds = isExhausted() && !needsCheckpoint ? EVICTION_ROUNDS_PER_PASS : MAX_EVICTION_ROUNDS;
+        for (int round = 0; round < maxRounds && exceeds(EVICTION_THRESHOLD); round++) {
+            evictRound(writers);
+        }
+        return !isExhausted() || !(needsCheckpoint || writers.stream().anyMatch(ReplicaWriter::isWriting));
+    }
+
+    /** Moves the CLOCK hands of all tables by the same share, which approximates one clock over all blocks. */
+    private void evictRound(List<ReplicaWriter> writers) {
+        for (ReplicaWriter writer : writers) {
+            for (VersionedTable table : writer.getTables().listTables()) {
+                table.getBlocks().evict(1.0 / EVICTION_ROUNDS_PER_PASS);
+            }
+        }
+        reclaimer.reclaim();
+    }
+
+    private boolean exceeds(double share) {
+        return arena.getAllocatedBytes() > share * arenaLimit;
+    }
+
+    private static long sum(List<ReplicaWriter> writers, ToLongFunction<BlockTable> metric) {
+        long total = 0;
+        for (ReplicaWriter writer : writers) {
+            total += writer.getTables().sumOverBlockTables(metric);
+        }
+        return total;
+    }
+}

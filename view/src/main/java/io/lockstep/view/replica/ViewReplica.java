@@ -1,0 +1,292 @@
+package io.lockstep.view.replica;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.stream.StreamPosition;
+import io.lockstep.protocol.transfer.CheckpointDownload;
+import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.protocol.view.ViewMessage;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Message;
+import io.lockstep.storage.StorageException;
+import io.lockstep.view.durability.Checkpoint;
+import io.lockstep.view.durability.CheckpointStore;
+import io.lockstep.view.durability.Checkpointer;
+import io.lockstep.view.durability.FrameLog;
+import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.LoadedBlock;
+import io.lockstep.view.table.PartitionKey;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of one replica. Its state can be recomputed, so whatever cannot be trusted is discarded.
+ *
+ * <pre>
+ * RECOVER  read the checkpoint, then RUN
+ * RUN      a {@link ReplicaWriter} applies frames; COPY if they are no longer retained, DISCARD on corruption
+ * DISCARD  delete the stored state, then COPY
+ * COPY     download a sibling's checkpoint, then RECOVER; meanwhile the controller sees a failure
+ * REMOVE   from any state: delete the stored state, then REMOVED
+ * </pre>
+ */
+public final class ViewReplica implements ReplicaWriter.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(ViewReplica.class);
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+    /** How long after a sibling's last request this replica keeps projectors from dropping the frames that it needs. */
+    private static final long TRANSFER_HOLD_NANOS = SECONDS.toNanos(15);
+
+    private static final int VERIFY_SLICE_BLOCKS = 256;
+
+    private enum State {
+        RECOVER,
+        RUN,
+        DISCARD,
+        COPY,
+        REMOVE,
+        REMOVED
+    }
+
+    private final ReplicaContext context;
+    private final DataflowDefinition definition;
+    private final PartitionKey key;
+    private final IndexLayout layout;
+    private final CheckpointStore store;
+    private State state = State.RECOVER;
+    private @Nullable ReplicaWriter writer;
+    private @Nullable String failure;
+    private boolean isBusy;
+    private long retryAtNanos;
+    private long holdUntilNanos;
+    private long reportedCheckpointCut = ReplicaProgress.NO_CUT;
+    private int copyAttemptCount;
+
+    public ViewReplica(ReplicaContext context, DataflowDefinition definition, int partition) {
+        this.context = context;
+        this.definition = definition;
+        key = new PartitionKey(definition.id(), partition);
+        layout = IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        store = new CheckpointStore(context.store(), key);
+        retryAtNanos = context.loop().nowNanos();
+        holdUntilNanos = retryAtNanos;
+    }
+
+    /** Blocks until the checkpoint and the frame log of a replica are deleted. */
+    public static boolean deleteStoredState(ReplicaContext context, PartitionKey key) throws IOException {
+        new FrameLog(context.runtime().disk(), key).delete();
+        new CheckpointStore(context.store(), key).delete();
+        return true;
+    }
+
+    public @Nullable ReplicaWriter findWriter() {
+        return state == State.RUN ? writer : null;
+    }
+
+    public boolean isRemoved() {
+        return state == State.REMOVED;
+    }
+
+    public void remove() {
+        if (state != State.REMOVED) {
+            enter(State.REMOVE);
+        }
+    }
+
+    /** Does a bounded amount of work, and returns whether more is ready. */
+    public boolean step(boolean acceptsFrames) {
+        if (state == State.RUN) {
+            try {
+                return requireNonNull(writer).step(acceptsFrames);
+            } catch (RuntimeException cause) {
+                onCorruption(cause);
+            }
+        }
+        if (!isBusy && context.loop().nowNanos() - retryAtNanos >= 0 && (writer == null || writer.tryRelease())) {
+            writer = null;
+            switch (state) {
+                case RECOVER -> recover();
+                case DISCARD -> runBlocking(() -> deleteStoredState(context, key), _ -> enter(State.COPY));
+                case COPY -> copySibling();
+                case REMOVE -> runBlocking(() -> deleteStoredState(context, key), _ -> enter(State.REMOVED));
+                case RUN, REMOVED -> {}
+            }
+        }
+        return false;
+    }
+
+    public ReplicaProgress getProgress() {
+        ReplicaWriter running = findWriter();
+        if (running == null) {
+            reportedCheckpointCut = ReplicaProgress.NO_CUT;
+        } else if (context.loop().nowNanos() - holdUntilNanos >= 0) {
+            long durableCut = running.getCheckpointer().getDurablePosition().cut() - 1;
+            reportedCheckpointCut = durableCut >= definition.startCut().number() ? durableCut : ReplicaProgress.NO_CUT;
+        }
+        long appliedCut =
+                running == null ? ReplicaProgress.NO_CUT : running.getTables().getPublishedCut();
+        return new ReplicaProgress(
+                key.dataflowId(), Role.VIEW, key.partition(), appliedCut, reportedCheckpointCut, 0, 0, failure);
+    }
+
+    /** Stops the reported checkpoint cut from advancing while a sibling copies this replica. */
+    public void holdForTransfer() {
+        holdUntilNanos = context.loop().nowNanos() + TRANSFER_HOLD_NANOS;
+    }
+
+    /** Returns whether projectors still retain the frames after the stored checkpoint, and otherwise starts a newer one. */
+    public boolean prepareTransfer() {
+        ReplicaWriter running = findWriter();
+        if (running == null || !running.isFollowingStream()) {
+            return false;
+        }
+        Checkpointer checkpointer = running.getCheckpointer();
+        StreamPosition position = checkpointer.getCheckpointPosition();
+        boolean isReady = position.cut() > reportedCheckpointCut
+                && !position.equals(new StreamPosition(definition.startCut().number(), 0));
+        if (!isReady && !checkpointer.isWriting()) {
+            running.requestCheckpoint();
+        }
+        return isReady;
+    }
+
+    /** Answers {@link ViewMessage.VerifyStorage}. */
+    public void verifyStorage(long position, Consumer<Message> responder) {
+        IndexTables tables = requireNonNull(findWriter()).getTables();
+        BlockSweep sweep = new BlockSweep(position);
+        List<LoadedBlock> cachedBlocks = sweep.collect(tables, VERIFY_SLICE_BLOCKS, BlockTable::findClean);
+        long nextPosition = sweep.isFinished(tables) ? 0 : sweep.getPosition();
+        context.loop()
+                .runBlocking(
+                        () -> cachedBlocks.stream()
+                                .filter(block -> !Arrays.equals(
+                                        block.bytes(),
+                                        store.readBlock(block.source().diskId())))
+                                .toList(),
+                        // A checkpoint may have replaced a block in the meantime.
+                        differing -> responder.accept(new ViewMessage.StorageVerified(
+                                differing.stream()
+                                        .noneMatch(block -> block.source().isCurrent()),
+                                nextPosition)),
+                        cause -> {
+                            onCorruption(cause);
+                            responder.accept(new ViewMessage.StorageVerified(false, 0));
+                        });
+    }
+
+    /** Stops serving at once, and replaces the state with a sibling's. */
+    public void quarantine(String reason) {
+        if (state == State.RUN || state == State.RECOVER) {
+            failure = reason;
+            enter(State.DISCARD);
+        }
+    }
+
+    @Override
+    public void onPositionNotRetained() {
+        LOG.info(
+                "Projectors no longer retain the input of {} of view {}; copying a sibling",
+                key,
+                definition.relationName());
+        failure = "its input is no longer retained";
+        enter(State.COPY);
+    }
+
+    @Override
+    public void onCorruption(Exception cause) {
+        LOG.error("Discarding {} of view {}", key, definition.relationName(), cause);
+        context.runtime().metrics().counter("lockstep.view.corruptions").increment();
+        quarantine("its state is unreadable: " + cause);
+        if (cause instanceof StorageException storageFailure && storageFailure.isCorruption()) {
+            context.onStoreCorrupted().run();
+        }
+    }
+
+    private void enter(State next) {
+        if (state == State.RUN) {
+            requireNonNull(writer).close();
+        }
+        state = next;
+        context.requestStep().run();
+    }
+
+    private void recover() {
+        long startCut = definition.startCut().number();
+        runBlocking(
+                () -> store.recover(
+                        Checkpoint.createEmpty(startCut, layout.lookups().size())),
+                checkpoint -> {
+                    var tables = new IndexTables(
+                            layout,
+                            context.memory().getReclaimer(),
+                            store,
+                            checkpoint.tables(),
+                            Math.max(startCut, checkpoint.position().cut() - 1));
+                    writer = new ReplicaWriter(context, definition, key, tables, checkpoint, this);
+                    failure = null;
+                    enter(State.RUN);
+                });
+    }
+
+    private void copySibling() {
+        ClusterMetadata metadata = context.cluster().metadata();
+        Dataflow dataflow = metadata.dataflows().get(key.dataflowId());
+        List<Integer> siblingIds = dataflow == null
+                ? List.of()
+                : dataflow.viewNodeIds().get(key.partition()).stream()
+                        .filter(nodeId -> nodeId != context.runtime().nodeId() && metadata.isLive(nodeId))
+                        .toList();
+        if (siblingIds.isEmpty()) {
+            return;
+        }
+        isBusy = true;
+        Address sibling = Service.VIEW.addressOn(siblingIds.get(Math.floorMod(copyAttemptCount++, siblingIds.size())));
+        CheckpointDownload.start(context.rpc(), sibling, context.store(), store.getPrefix(), 0, isCopied -> {
+            isBusy = false;
+            if (isCopied && state == State.COPY) {
+                enter(State.RECOVER);
+            } else {
+                retryAtNanos = context.loop().nowNanos() + RETRY_DELAY_NANOS;
+            }
+        });
+    }
+
+    /** Runs the work of the current state. Its outcome is ignored if the state changes meanwhile. */
+    private <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess) {
+        State startState = state;
+        isBusy = true;
+        context.loop()
+                .runBlocking(
+                        work,
+                        result -> {
+                            isBusy = false;
+                            if (state == startState) {
+                                onSuccess.accept(result);
+                            }
+                        },
+                        cause -> {
+                            isBusy = false;
+                            retryAtNanos = context.loop().nowNanos() + RETRY_DELAY_NANOS;
+                            if (startState == State.REMOVE) {
+                                LOG.warn("Cannot delete {}; the next start of this node will", key, cause);
+                                enter(State.REMOVED);
+                            } else {
+                                onCorruption(cause);
+                            }
+                        });
+    }
+}

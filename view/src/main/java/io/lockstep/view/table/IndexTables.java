@@ -1,0 +1,159 @@
+package io.lockstep.view.table;
+
+import com.google.common.collect.ImmutableList;
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.view.memory.EpochReclaimer;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/** The tables of one replica, and the state that its writer publishes to readers. */
+public final class IndexTables {
+    private static final int FIRST_LOOKUP_INDEX = 3;
+
+    /** Whether the replica answers reads. */
+    public enum Availability {
+        CATCHING_UP,
+        CURRENT,
+        LAGGING,
+        CLOSED
+    }
+
+    private final IndexLayout layout;
+    private final SortedTable spine;
+    private final SortedTable rangeErrors;
+    private final SortedTable partitionErrors;
+    private final LookupTable[] lookups;
+    private final List<VersionedTable> tables;
+    private final BlockSource blockSource;
+    private final Set<DiskBlock> missingBlocks = new LinkedHashSet<>();
+    private volatile long publishedCut = -1;
+    private volatile Retention retention;
+    private volatile boolean mayHaveErrors;
+    private volatile Availability availability = Availability.CATCHING_UP;
+
+    /** Restores the tables from {@code manifests}, in the order of {@link #listTables}, with all blocks evicted. */
+    public IndexTables(
+            IndexLayout layout,
+            EpochReclaimer reclaimer,
+            BlockSource blockSource,
+            List<TableManifest> manifests,
+            long oldestCut) {
+        this.layout = layout;
+        this.blockSource = blockSource;
+        spine = new SortedTable(reclaimer, missingBlocks, manifests.get(0));
+        rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1));
+        partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2));
+        lookups = manifests.stream()
+                .skip(FIRST_LOOKUP_INDEX)
+                .map(manifest -> new LookupTable(reclaimer, missingBlocks, manifest))
+                .toArray(LookupTable[]::new);
+        tables = ImmutableList.<VersionedTable>builder()
+                .add(spine, rangeErrors, partitionErrors)
+                .add(lookups)
+                .build();
+        retention = Retention.from(oldestCut);
+        setRetention(retention);
+    }
+
+    public static List<TableManifest> createEmptyManifests(int lookupCount) {
+        return Collections.nCopies(FIRST_LOOKUP_INDEX + lookupCount, TableManifest.createEmpty());
+    }
+
+    public IndexLayout getLayout() {
+        return layout;
+    }
+
+    public SortedTable getSpine() {
+        return spine;
+    }
+
+    /** Returns the encoded errors that fail the reads of their index key. */
+    public SortedTable getRangeErrors() {
+        return rangeErrors;
+    }
+
+    /** Returns the encoded errors that fail every read. */
+    public SortedTable getPartitionErrors() {
+        return partitionErrors;
+    }
+
+    public LookupTable getLookup(int index) {
+        return lookups[index];
+    }
+
+    public List<VersionedTable> listTables() {
+        return tables;
+    }
+
+    public BlockSource getBlockSource() {
+        return blockSource;
+    }
+
+    public long getPublishedCut() {
+        return publishedCut;
+    }
+
+    /** Returns the retained cuts. A reader checks its cut after reading, because the writer may have pruned it. */
+    public Retention getRetention() {
+        return retention;
+    }
+
+    public boolean mayHaveErrors() {
+        return mayHaveErrors;
+    }
+
+    public Availability getAvailability() {
+        return availability;
+    }
+
+    // Only the writer calls the methods below.
+
+    /** Returns the evicted blocks that the writer needs. The caller loads them and clears the set. */
+    public Set<DiskBlock> getMissingBlocks() {
+        return missingBlocks;
+    }
+
+    /** See {@link VersionedTable#apply}. */
+    public boolean apply(ChangeReader change, long cut) {
+        return switch (change.channel()) {
+            case ChangeFormat.SPINE_CHANNEL -> spine.apply(change, cut);
+            case ChangeFormat.ERROR_CHANNEL ->
+                (change.keyLength() == 0 ? partitionErrors : rangeErrors).apply(change, cut);
+            default -> lookups[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL].apply(change, cut);
+        };
+    }
+
+    public void growLookups() {
+        for (LookupTable lookup : lookups) {
+            lookup.grow();
+        }
+    }
+
+    /** Makes {@code cut} readable. All its changes have been applied. */
+    public void publish(long cut) {
+        mayHaveErrors = rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;
+        publishedCut = cut;
+    }
+
+    public void setRetention(Retention value) {
+        retention = value;
+        tables.forEach(table -> table.setRetention(value));
+    }
+
+    public void setAvailability(Availability value) {
+        availability = value;
+    }
+
+    public long sumOverBlockTables(ToLongFunction<BlockTable> metric) {
+        long sum = 0;
+        for (VersionedTable table : tables) {
+            sum += metric.applyAsLong(table.getBlocks());
+        }
+        return sum;
+    }
+}

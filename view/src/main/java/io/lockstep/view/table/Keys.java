@@ -1,0 +1,52 @@
+package io.lockstep.view.table;
+
+import io.lockstep.storage.KeyCodec;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Compares and hashes keys. Most are decided by their first eight bytes, which fit in a register. */
+final class Keys {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private Keys() {}
+
+    /** Returns the first eight bytes of a key, big-endian and padded with zeros. */
+    static long getPrefix(byte[] key, int from, int to) {
+        if (key.length - from < Long.BYTES) {
+            return getPrefixAtArrayEnd(key, from, to);
+        }
+        long prefix = (long) LONGS.get(key, from);
+        return to - from >= Long.BYTES ? prefix : prefix & ~(-1L >>> ((to - from) * Byte.SIZE));
+    }
+
+    private static long getPrefixAtArrayEnd(byte[] key, int from, int to) {
+        long prefix = 0;
+        for (int i = from; i < to; i++) {
+            prefix |= (key[i] & 0xFFL) << (Long.SIZE - Byte.SIZE * (i - from + 1));
+        }
+        return prefix;
+    }
+
+    static int compare(byte[] left, int leftFrom, int leftTo, byte[] right, int rightFrom, int rightTo) {
+        long leftPrefix = getPrefix(left, leftFrom, leftTo);
+        long rightPrefix = getPrefix(right, rightFrom, rightTo);
+        if (leftPrefix != rightPrefix) {
+            return Long.compareUnsigned(leftPrefix, rightPrefix);
+        }
+        if (Math.min(leftTo - leftFrom, rightTo - rightFrom) <= Long.BYTES) {
+            return (leftTo - leftFrom) - (rightTo - rightFrom);
+        }
+        return Arrays.compareUnsigned(left, leftFrom + Long.BYTES, leftTo, right, rightFrom + Long.BYTES, rightTo);
+    }
+
+    /** Returns the hash that selects a bucket. It is part of the stored format. */
+    static int hash(byte[] key, int from, int to) {
+        return (int)
+                (to - from <= Long.BYTES
+                        ? HashCommon.murmurHash3(getPrefix(key, from, to))
+                        : KeyCodec.hash(key, from, to - from));
+    }
+}

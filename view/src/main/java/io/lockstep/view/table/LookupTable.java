@@ -1,0 +1,102 @@
+package io.lockstep.view.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.view.memory.EpochReclaimer;
+import java.util.Set;
+import java.util.function.Function;
+
+/** A map from a join key to a row. It uses linear hashing: block ids are bucket numbers, and buckets split one by one. */
+public final class LookupTable extends VersionedTable {
+    private static final int ENTRIES_PER_BUCKET = 3;
+
+    private volatile int bucketCount;
+
+    public LookupTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest) {
+        super(reclaimer, missingBlocks, manifest.entryCount());
+        for (long diskId : manifest.diskIds()) {
+            blocks.addEvicted(diskId);
+        }
+        if (manifest.diskIds().length == 0) {
+            blocks.add(new byte[0], 0, 0);
+        }
+        bucketCount = blocks.getIdLimit();
+    }
+
+    int findBucket(int hash) {
+        return findBucket(hash, bucketCount);
+    }
+
+    private static int findBucket(int hash, int count) {
+        int highBit = Integer.highestOneBit(count);
+        int bucket = hash & (2 * highBit - 1);
+        // Branch-free, because the outcome is random: subtracts highBit if the bucket does not exist yet.
+        return bucket - (highBit & ((count - 1 - bucket) >> (Integer.SIZE - 1)));
+    }
+
+    @Override
+    public boolean apply(ChangeReader change, long cut) {
+        byte[] payload = change.payload();
+        int from = change.keyOffset();
+        int to = from + change.keyLength();
+        if (!openBlock(findBucket(Keys.hash(payload, from, to)))) {
+            return false;
+        }
+        seekNewestValue(payload, from, to);
+        writeVersion(
+                payload,
+                from,
+                to,
+                cut,
+                payload,
+                change.valueOffset(),
+                change.weight() > 0 ? change.valueLength() : EntryCursor.DELETED);
+        int count = bucketCount;
+        if (entryCount / ENTRIES_PER_BUCKET > count && openBlock(getSplitSource(count))) {
+            splitBucket(getSplitSource(count), count);
+        }
+        return true;
+    }
+
+    /**
+     * Splits buckets until the load factor holds, and requests the evicted ones among them. A split moves keys only
+     * between resident buckets, so it cannot let a change overtake a deferred one.
+     */
+    public void grow() {
+        int targetCount = (int) (entryCount / ENTRIES_PER_BUCKET);
+        for (int count = bucketCount; count < targetCount; count++) {
+            int source = getSplitSource(count);
+            if (source < bucketCount && openBlock(source) && count == bucketCount) {
+                splitBucket(source, count);
+            }
+        }
+    }
+
+    private static int getSplitSource(int newBucket) {
+        return newBucket - Integer.highestOneBit(newBucket);
+    }
+
+    /** Shrinks the source last, so a reader that misses a moved key then sees the new count and retries. */
+    private void splitBucket(int source, int target) {
+        rebuildEntries(moved -> findBucket(Keys.hash(moved.bytes, moved.keyStart, moved.keyEnd), target + 1) == target);
+        int id = blocks.add(builder.getBlock().array(), 0, builder.getBlock().size());
+        checkState(id == target, "bucket %s got block id %s", target, id);
+        inheritVacuum(source, target);
+        bucketCount = target + 1;
+        rebuildEntries(kept -> findBucket(Keys.hash(kept.bytes, kept.keyStart, kept.keyEnd)) == source);
+        storeBlock(source, builder.getBlock());
+    }
+
+    @Override
+    public Function<long[], TableManifest> captureManifest() {
+        long capturedCount = entryCount;
+        return diskIds -> new TableManifest(capturedCount, diskIds, new byte[0]);
+    }
+
+    @Override
+    void storeBlock(int id, ByteWriter content) {
+        blocks.replace(id, content.array(), 0, content.size());
+    }
+}

@@ -1,0 +1,142 @@
+package io.lockstep.view.table;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over a key range of a {@link SortedTable} in either direction. Reusable, and used by one reader. */
+public final class RowCursor {
+    private static final int MAX_DEPTH = 12;
+
+    private final BlockAccess access;
+    private final EntryCursor entry = new EntryCursor();
+    private final Directory[] pathNodes = new Directory[MAX_DEPTH];
+    private final int[] pathIndexes = new int[MAX_DEPTH];
+    /** The entries of the current chunk that a reverse scan has yet to visit. */
+    private final IntArrayList remainingOffsets = new IntArrayList();
+
+    private @Nullable BlockTable blocks;
+    private byte[] from = {};
+    private byte @Nullable [] to;
+    private boolean isReverse;
+    private int leafDepth;
+    private int rowStart;
+
+    public RowCursor(BlockAccess access) {
+        this.access = access;
+    }
+
+    /** Positions the cursor before the first entry of {@code [lowerBound, upperBound)} in the given direction. */
+    public void open(SortedTable table, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse) {
+        blocks = table.blocks;
+        from = lowerBound;
+        to = upperBound;
+        isReverse = reverse;
+        descend(table.getDirectory(), 0, reverse ? upperBound : lowerBound);
+        if (!reverse) {
+            entry.seek(lowerBound, 0, lowerBound.length);
+            entry.moveBefore(entry.entryStart);
+        }
+    }
+
+    /** Moves to the next entry in the range, which may be invisible at the reader's cut. */
+    public boolean next() {
+        if (isReverse) {
+            return moveBackward();
+        }
+        while (!entry.nextEntry()) {
+            if (!openAdjacentChunk()) {
+                return false;
+            }
+        }
+        return isBelowUpperBound();
+    }
+
+    /** Returns the multiplicity of the current row at {@code cut}. If it is positive, {@link #getRowStart} is valid. */
+    public long readWeight(long cut) {
+        if (!entry.seekVersion(cut)) {
+            return 0;
+        }
+        entry.position = entry.valueStart;
+        long weight = entry.readVarLong();
+        rowStart = entry.keyStart + (int) entry.readVarLong();
+        return weight;
+    }
+
+    public byte[] getBytes() {
+        return entry.bytes;
+    }
+
+    public int getKeyStart() {
+        return entry.keyStart;
+    }
+
+    /** Returns the end of the index key, which is the start of the row. */
+    public int getRowStart() {
+        return rowStart;
+    }
+
+    public int getRowEnd() {
+        return entry.keyEnd;
+    }
+
+    private boolean isBelowUpperBound() {
+        return to == null || entry.compareKey(to, 0, to.length) < 0;
+    }
+
+    private boolean moveBackward() {
+        while (remainingOffsets.isEmpty()) {
+            if (!openAdjacentChunk()) {
+                return false;
+            }
+        }
+        entry.moveBefore(remainingOffsets.popInt());
+        entry.nextEntry();
+        return entry.compareKey(from, 0, from.length) >= 0;
+    }
+
+    private boolean openAdjacentChunk() {
+        for (int depth = leafDepth; depth >= 0 && !access.hasMissed(); depth--) {
+            int index = pathIndexes[depth] + (isReverse ? -1 : 1);
+            Directory node = pathNodes[depth];
+            if (index >= 0 && index < node.size()) {
+                pathIndexes[depth] = index;
+                if (node.isLeaf()) {
+                    openChunk(node.getBlockId(index));
+                } else {
+                    descend(node.getChild(index), depth + 1, null);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Opens the chunk of {@code key} under {@code root}, or without a key the first one in scan direction. */
+    private void descend(Directory root, int rootDepth, byte @Nullable [] key) {
+        Directory node = root;
+        for (leafDepth = rootDepth; ; leafDepth++) {
+            int index = key != null ? node.findFloor(key, key.length) : isReverse ? node.size() - 1 : 0;
+            pathNodes[leafDepth] = node;
+            pathIndexes[leafDepth] = index;
+            if (node.isLeaf()) {
+                openChunk(node.getBlockId(index));
+                return;
+            }
+            node = node.getChild(index);
+        }
+    }
+
+    private void openChunk(int id) {
+        BlockTable table = requireNonNull(blocks);
+        access.prefetch(table.getSlot(id), SortedTable.MAX_CHUNK_BYTES * 3 / 4);
+        access.open(table, id, entry);
+        if (isReverse) {
+            remainingOffsets.clear();
+            while (entry.nextEntry() && isBelowUpperBound()) {
+                remainingOffsets.push(entry.entryStart);
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.lockstep.view.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.table.Directory.Item;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * A sorted multiset of rows in chunks of consecutive entries. An entry's key is the index key followed by the row, so
+ * any number of rows may share an index key. Its value is the weight and the length of the index key, as varints.
+ */
+public final class SortedTable extends VersionedTable {
+    /** A write copies one chunk and a read scans about half of one; see journal/view-layout.md. */
+    static final int MAX_CHUNK_BYTES = 2048;
+
+    private final ByteWriter key = new ByteWriter();
+    private final ByteWriter value = new ByteWriter();
+    private volatile Directory directory;
+
+    public SortedTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest) {
+        super(reclaimer, missingBlocks, manifest.entryCount());
+        List<Item> chunks = new ArrayList<>();
+        ByteReader separators = new ByteReader(manifest.separators());
+        for (long diskId : manifest.diskIds()) {
+            chunks.add(new Item(separators.readLengthPrefixed(), blocks.addEvicted(diskId), null));
+        }
+        if (chunks.isEmpty()) {
+            chunks.add(new Item(new byte[0], blocks.add(new byte[0], 0, 0), null));
+        }
+        directory = Directory.build(chunks);
+    }
+
+    Directory getDirectory() {
+        return directory;
+    }
+
+    @Override
+    public boolean apply(ChangeReader change, long cut) {
+        key.reset();
+        key.writeBytes(change.payload(), change.keyOffset(), change.keyLength());
+        key.writeBytes(change.payload(), change.valueOffset(), change.valueLength());
+        int id = directory.findBlockId(key.array(), key.size());
+        access.prefetch(blocks.getSlot(id), MAX_CHUNK_BYTES / 2);
+        if (!openBlock(id)) {
+            return false;
+        }
+        long weight = change.weight();
+        if (seekNewestValue(key.array(), 0, key.size())) {
+            entry.position = entry.valueStart;
+            weight += entry.readVarLong();
+        }
+        checkState(weight >= 0, "a change of weight %s at cut %s leaves weight %s", change.weight(), cut, weight);
+        value.reset();
+        value.writeVarLong(weight);
+        value.writeVarInt(change.keyLength());
+        writeVersion(
+                key.array(), 0, key.size(), cut, value.array(), 0, weight == 0 ? EntryCursor.DELETED : value.size());
+        return true;
+    }
+
+    @Override
+    public Function<long[], TableManifest> captureManifest() {
+        Directory captured = directory;
+        long capturedCount = entryCount;
+        return diskIds -> {
+            LongArrayList orderedDiskIds = new LongArrayList();
+            ByteWriter separators = new ByteWriter();
+            captured.forEachChunk(chunk -> {
+                orderedDiskIds.add(diskIds[chunk.blockId()]);
+                separators.writeLengthPrefixed(chunk.lowerBound());
+            });
+            return new TableManifest(capturedCount, orderedDiskIds.toLongArray(), separators.toByteArray());
+        };
+    }
+
+    @Override
+    void storeBlock(int id, ByteWriter content) {
+        boolean isRestructured = content.size() == 0
+                ? tryRemoveChunk(id)
+                : content.size() > MAX_CHUNK_BYTES && trySplitChunk(id, content);
+        if (!isRestructured) {
+            blocks.replace(id, content.array(), 0, content.size());
+        }
+    }
+
+    private boolean tryRemoveChunk(int id) {
+        entry.moveBefore(entry.blockStart);
+        boolean isFirstChunk = id == directory.findBlockId(key.array(), 0);
+        if (isFirstChunk || !entry.nextEntry()) {
+            return false;
+        }
+        replaceChunk(id, Arrays.copyOfRange(entry.bytes, entry.keyStart, entry.keyEnd), _ -> List.of());
+        return true;
+    }
+
+    /** Both halves get new ids, so a reader with the previous directory still finds the whole chunk under the old id. */
+    private boolean trySplitChunk(int id, ByteWriter content) {
+        byte[] bytes = content.array();
+        entry.open(bytes, 0, content.size());
+        entry.nextEntry();
+        if (entry.entryEnd == content.size()) {
+            return false;
+        }
+        int previousKeyStart;
+        int previousKeyEnd;
+        do {
+            previousKeyStart = entry.keyStart;
+            previousKeyEnd = entry.keyEnd;
+            entry.nextEntry();
+        } while (entry.entryEnd <= content.size() / 2);
+        int commonLength =
+                Arrays.mismatch(bytes, previousKeyStart, previousKeyEnd, bytes, entry.keyStart, entry.keyEnd);
+        byte[] separator = Arrays.copyOfRange(bytes, entry.keyStart, entry.keyStart + commonLength + 1);
+        int leftId = blocks.add(bytes, 0, entry.entryStart);
+        int rightId = blocks.add(bytes, entry.entryStart, content.size() - entry.entryStart);
+        inheritVacuum(id, leftId);
+        inheritVacuum(id, rightId);
+        replaceChunk(
+                id,
+                separator,
+                chunk -> List.of(new Item(chunk.lowerBound(), leftId, null), new Item(separator, rightId, null)));
+        return true;
+    }
+
+    private void replaceChunk(int id, byte[] coveredKey, Function<Item, List<Item>> replacement) {
+        Directory updated = directory.replace(coveredKey, replacement);
+        directory = updated;
+        blocks.remove(id);
+    }
+}

@@ -1,0 +1,233 @@
+package io.lockstep.view;
+
+import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
+import static io.lockstep.view.SimulatedViews.VIEW_NODE_IDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReplicaId;
+import io.lockstep.protocol.view.RowDigests;
+import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.protocol.view.client.ViewAuditClient;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.simulation.NetworkConditions;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.StateStore;
+import io.lockstep.view.durability.CheckpointStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ViewRecoveryTest {
+    /** About a quarter of the model's data. */
+    private static final long SMALL_MEMORY_BYTES = 64 << 10;
+
+    private static final long LARGE_MEMORY_BYTES = 64 << 20;
+    private static final ReplicaId REPLICA = new ReplicaId(ViewModel.DATAFLOW_ID, 0, 0);
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("lockstep.seeds", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesModelThroughCrashesAndLostDisks(long seed) {
+        var views = new SimulatedViews(seed, seed % 3 == 0 ? LARGE_MEMORY_BYTES : SMALL_MEMORY_BYTES);
+        Simulation simulation = views.simulation;
+        RandomGenerator random = simulation.random();
+        simulation
+                .network()
+                .setConditions(new NetworkConditions(Duration.ofMillis(2), 0.01, 0.01, 0.01, Duration.ofMillis(20)));
+        List<SimulatedNode.StorageImage> oldDisks = new ArrayList<>(List.of(SimulatedNode.StorageImage.EMPTY));
+        for (int round = 0; round < 8; round++) {
+            for (int i = 0; i < 15; i++) {
+                ReadRequest request =
+                        ViewModel.drawRequest(random, views.writeCut(random.nextInt(100)), random.nextBoolean());
+                Cancellable pin = views.call(
+                        GATEWAY_NODE_ID, (client, onResult) -> onResult.accept(client.pinCut(request.cut())));
+                assertThat(views.read(random.nextInt(GATEWAY_NODE_ID + 1), request)
+                                .failure())
+                        .isNull();
+                pin.cancel();
+                simulation.runFor(Duration.ofMillis(random.nextInt(300)));
+            }
+            views.projector.dropThrough(VIEW_NODE_IDS.stream()
+                    .mapToLong(id -> views.findProgress(id).orElseThrow().checkpointCut())
+                    .min()
+                    .orElseThrow());
+            views.writeCut(500);
+            simulation.runFor(Duration.ofMillis(random.nextInt(30)));
+            SimulatedNode node = simulation.node(simulation.drawElement(VIEW_NODE_IDS));
+            assertThat(node.process()
+                            .metrics()
+                            .counter("lockstep.view.corruptions")
+                            .count())
+                    .isZero();
+            node.crash();
+            oldDisks.add(node.captureStorage());
+            if (random.nextBoolean()) {
+                node.restoreStorage(simulation.drawElement(oldDisks));
+            }
+            views.startViewNode(node.nodeId());
+            views.awaitLatestCut(node.nodeId());
+        }
+    }
+
+    @Test
+    void resumesFromReportedCheckpointAfterPowerLossEverywhere() {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        views.writeFor(Duration.ofSeconds(10));
+        assertThat(views.simulation
+                        .node(0)
+                        .process()
+                        .metrics()
+                        .get("lockstep.view.memory.used.bytes")
+                        .gauge()
+                        .value())
+                .isLessThan(SMALL_MEMORY_BYTES);
+        long checkpointCut = views.findProgress(0).orElseThrow().checkpointCut();
+        assertThat(checkpointCut).isGreaterThan(50);
+        views.projector.dropThrough(checkpointCut);
+        VIEW_NODE_IDS.forEach(nodeId -> views.simulation.node(nodeId).crash());
+
+        views.startViewNode(0);
+
+        assertThat(views.read(0, new ReadRequest(0, new byte[0], null, false, 0, ReadRequest.NO_LIMIT, 0, false))
+                        .cut())
+                .isEqualTo(views.model.getLatestCut());
+    }
+
+    @Test
+    void copiesSiblingAfterDamagedLog() {
+        var views = new SimulatedViews(1, LARGE_MEMORY_BYTES);
+        views.writeFor(Duration.ofSeconds(5));
+        views.simulation.runFor(Duration.ofSeconds(3));
+        views.projector.dropThrough(views.model.getLatestCut());
+        views.simulation.node(0).crash();
+        views.simulation.node(0).disk().corruptRandomByte("view-logs");
+
+        views.startViewNode(0);
+
+        assertServesLatestCutAlone(views);
+    }
+
+    @Test
+    void keepsServingWhileDiskIsFull() {
+        var views = new SimulatedViews(1, LARGE_MEMORY_BYTES);
+        views.simulation.node(0).disk().setFull(true);
+        views.writeFor(Duration.ofSeconds(5));
+        assertServesLatestCutAlone(views);
+        assertThat(views.findProgress(0).orElseThrow().checkpointCut()).isLessThanOrEqualTo(ViewModel.START_CUT);
+
+        views.simulation.node(0).disk().setFull(false);
+        views.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(views.findProgress(0).orElseThrow().checkpointCut()).isEqualTo(views.model.getLatestCut());
+    }
+
+    @Test
+    void quarantinedReplicaServesNothingUntilItHasCopiedSibling() {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
+        views.simulation.node(1).process().pause();
+
+        views.<Boolean>call(
+                GATEWAY_NODE_ID,
+                (_, onResult) -> audit.quarantine(REPLICA, () -> onResult.accept(true), ViewRecoveryTest::throwError));
+
+        assertThat(views.read(0, ReadRequest.ofPartition(0, 1)).failure()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+        assertThat(views.findProgress(0).orElseThrow().failure()).contains("audit");
+        views.simulation.node(1).process().resume();
+        assertServesLatestCutAlone(views);
+        assertThat(views.findProgress(0).orElseThrow().failure()).isNull();
+    }
+
+    @Test
+    void auditSeesEveryRowAndChangedStoredBlocks() {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        views.simulation.runFor(Duration.ofSeconds(3));
+        var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
+        RowDigests expected = RowDigests.createEmpty(16);
+        PackedRows.decode(views.model.computeRows(ReadRequest.ofPartition(0, 1), 1))
+                .forEach(row -> expected.addRowHash(RowDigests.hashRow(row, new ByteWriter())));
+        int columnCount = ViewModel.SHAPE.columns().size();
+        Supplier<Boolean> verifyStorage = () -> views.call(
+                GATEWAY_NODE_ID,
+                (_, onResult) -> audit.verifyStorage(REPLICA, 0, onResult, ViewRecoveryTest::throwError));
+
+        RowDigests actual = views.call(
+                GATEWAY_NODE_ID,
+                (_, onResult) ->
+                        audit.computeDigests(REPLICA, columnCount, 1, 16, 0, onResult, ViewRecoveryTest::throwError));
+        List<Object[]> bucket = views.call(
+                GATEWAY_NODE_ID,
+                (_, onResult) -> audit.readBucketRows(
+                        REPLICA,
+                        columnCount,
+                        1,
+                        new RowEncoding.BucketRows(16, List.of(5)),
+                        10_000,
+                        onResult,
+                        ViewRecoveryTest::throwError));
+
+        assertThat(actual.findDifferingBuckets(expected)).isEmpty();
+        assertThat(bucket).hasSize((int) expected.rowCounts()[5]).isNotEmpty();
+        assertThat(verifyStorage.get()).isTrue();
+        StateStore store = views.getStore(0);
+        StateStore.Batch batch = store.newBatch();
+        store.scan(new byte[0], KeyCodec.prefixEnd(new byte[0]), false, (key, value) -> {
+            batch.put(key, Arrays.copyOf(value, value.length + 1));
+            return true;
+        });
+        batch.write();
+        assertThat(verifyStorage.get()).isFalse();
+    }
+
+    @Test
+    void deletesStateOfReplicaThatMoved() {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        views.writeFor(Duration.ofSeconds(3));
+        assertThat(CheckpointStore.listPartitions(views.getStore(0))).hasSize(1);
+
+        views.updateDataflow(dataflow -> dataflow.withPlacement(dataflow.projectorNodeIds(), List.of(List.of(1))));
+        views.writeFor(Duration.ofSeconds(1));
+
+        assertThat(CheckpointStore.listPartitions(views.getStore(0))).isEmpty();
+        assertThat(views.simulation.node(0).disk().list("view-logs")).isEmpty();
+        assertThat(views.simulation
+                        .node(0)
+                        .process()
+                        .metrics()
+                        .get("lockstep.view.memory.used.bytes")
+                        .gauge()
+                        .value())
+                .isZero();
+        assertThat(views.read(0, ReadRequest.ofPartition(0, views.model.getLatestCut()))
+                        .failure())
+                .isNull();
+    }
+
+    private static void assertServesLatestCutAlone(SimulatedViews views) {
+        views.awaitLatestCut(0);
+        views.simulation.node(1).crash();
+        assertThat(views.read(0, ReadRequest.ofPartition(0, views.writeCut(20))).failure())
+                .isNull();
+    }
+
+    private static void throwError(SqlError error) {
+        throw new SqlException(error);
+    }
+}

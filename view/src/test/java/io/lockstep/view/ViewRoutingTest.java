@@ -1,0 +1,101 @@
+package io.lockstep.view;
+
+import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
+import static io.lockstep.view.SimulatedViews.PROJECTOR_NODE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlState;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ViewRoutingTest {
+    private final SimulatedViews views = new SimulatedViews(1, 64 << 20);
+    private final Simulation simulation = views.simulation;
+
+    private static ReadRequest requestPage(long minimumCut) {
+        return new ReadRequest(0, new byte[0], null, false, 0, 3, minimumCut, false);
+    }
+
+    @Test
+    void answersSynchronouslyFromLocalReplica() {
+        boolean isAnswered = views.<Boolean>call(
+                0,
+                (client, onResult) -> onResult.accept(
+                        client.prepare(ViewModel.SHAPE).tryRead(requestPage(1), new ByteWriter()) != null));
+        assertThat(isAnswered).isTrue();
+    }
+
+    @Test
+    void readsFromSiblingWhileLocalReplicaLags() {
+        simulation.network().blockLink(PROJECTOR_NODE_ID, 0);
+        long cut = views.writeCut(20);
+        assertThat(views.read(0, requestPage(cut)).cut()).isEqualTo(cut);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(views.read(0, requestPage(0)).cut()).isEqualTo(cut);
+    }
+
+    @Test
+    void refusesOnlyTokenReadsWhileAllReplicasLag() {
+        simulation.node(PROJECTOR_NODE_ID).process().pause();
+        long cut = views.writeCut(20);
+        assertThat(views.read(0, requestPage(cut)).failure()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+        assertThat(views.read(0, requestPage(0)).cut()).isEqualTo(cut - 1);
+        assertThat(views.read(GATEWAY_NODE_ID, requestPage(0)).cut()).isEqualTo(cut - 1);
+    }
+
+    @Test
+    void hedgesAroundPausedReplica() {
+        simulation.node(0).process().pause();
+        long startNanos = simulation.nowNanos();
+        for (int i = 0; i < 20; i++) {
+            assertThat(views.read(GATEWAY_NODE_ID, requestPage(views.writeCut(5)))
+                            .failure())
+                    .isNull();
+        }
+        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(50));
+    }
+
+    @Test
+    void reportsUnavailableWithoutReplicas() {
+        SimulatedViews.VIEW_NODE_IDS.forEach(nodeId -> simulation.node(nodeId).crash());
+        assertThat(views.read(GATEWAY_NODE_ID, requestPage(0)).failure()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    }
+
+    @Test
+    void sharesRemoteResultOnlyWithReadsThatItsCutSatisfies() {
+        long initialMessageCount = simulation.network().messageCount();
+        for (int i = 0; i < 100; i++) {
+            assertThat(views.read(GATEWAY_NODE_ID, requestPage(1)).cut()).isEqualTo(1);
+        }
+        assertThat(simulation.network().messageCount() - initialMessageCount).isLessThan(10);
+        assertThat(views.read(GATEWAY_NODE_ID, requestPage(views.writeCut(20))).cut())
+                .isEqualTo(2);
+        views.writeFor(Duration.ofMillis(100));
+        assertThat(views.read(GATEWAY_NODE_ID, requestPage(0)).cut()).isEqualTo(3);
+    }
+
+    @Test
+    void keepsPinnedCutUntilItsLeaseEnds() {
+        ReadRequest scan = ReadRequest.ofPartition(0, 1);
+        views.<Cancellable>call(GATEWAY_NODE_ID, (client, onResult) -> onResult.accept(client.pinCut(1)));
+        views.writeFor(Duration.ofSeconds(15));
+        assertThat(views.read(0, scan).failure()).isNull();
+        assertThat(views.read(0, ReadRequest.ofPartition(0, 2)).failure()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
+
+        simulation.node(GATEWAY_NODE_ID).crash();
+        simulation.runFor(Duration.ofSeconds(15));
+        assertThat(views.read(0, scan).failure()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
+    }
+
+    @Test
+    void neverReadsRetiredDataflowAtLaterCut() {
+        views.updateDataflow(dataflow -> dataflow.retireAt(2));
+        views.writeFor(Duration.ofMillis(300));
+        assertThat(views.read(0, requestPage(0)).cut()).isEqualTo(1);
+        assertThat(views.read(0, requestPage(2)).failure()).isEqualTo(SimulatedViews.RETIRED);
+    }
+}

@@ -1,0 +1,65 @@
+package io.lockstep.view.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ArenaTest {
+    private static final int SLAB_BYTES = 16 << 10;
+
+    private final Arena arena = new Arena(SLAB_BYTES);
+
+    @Test
+    void keepsBlocksIntactAndReleasesEmptySlabs() {
+        Random random = new Random(1);
+        List<Map.Entry<Long, byte[]>> blocks = new ArrayList<>();
+        for (int step = 0; step < 50_000 || !blocks.isEmpty(); step++) {
+            if (step < 50_000 && blocks.size() < random.nextInt(2000)) {
+                byte[] content = new byte[random.nextInt(random.nextInt(100) == 0 ? 3 * SLAB_BYTES : 2000)];
+                random.nextBytes(content);
+                blocks.add(Map.entry(arena.allocate(content, 0, content.length), content));
+            } else if (!blocks.isEmpty()) {
+                Map.Entry<Long, byte[]> block = blocks.remove(random.nextInt(blocks.size()));
+                assertThat(arena.copyBlock(block.getKey())).isEqualTo(block.getValue());
+                arena.free(block.getKey());
+            }
+        }
+        assertThat(arena.getAllocatedBytes()).isZero();
+        assertThat(arena.getReservedBytes()).isLessThanOrEqualTo(2 * SLAB_BYTES);
+    }
+
+    @Test
+    void reusesSmallFreeRegionsWhenAllBlocksGrow() {
+        long[] addresses = new long[2000];
+        byte[] content = new byte[2000];
+        for (int length = 100; length <= content.length; length += 50) {
+            for (int i = 0; i < addresses.length; i++) {
+                long previous = addresses[i];
+                addresses[i] = arena.allocate(content, 0, length);
+                if (previous != 0) {
+                    arena.free(previous);
+                }
+            }
+        }
+        assertThat(arena.getReservedBytes()).isLessThan(arena.getAllocatedBytes() * 5 / 4);
+    }
+
+    @Test
+    void freesRetiredBlockOnlyAfterEarlierReadersExit() {
+        var reclaimer = new EpochReclaimer(arena);
+        EpochReclaimer.Guard earlierReader = reclaimer.openGuard();
+        earlierReader.enter();
+        reclaimer.retire(arena.allocate(new byte[100], 0, 100));
+        reclaimer.reclaim();
+        assertThat(arena.getAllocatedBytes()).isPositive();
+
+        reclaimer.openGuard().enter();
+        earlierReader.exit();
+        reclaimer.reclaim();
+        assertThat(arena.getAllocatedBytes()).isZero();
+    }
+}

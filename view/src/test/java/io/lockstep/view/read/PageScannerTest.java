@@ -1,0 +1,179 @@
+package io.lockstep.view.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.type.BinaryFormat;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.TypeKind;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.RowCodec;
+import io.lockstep.view.ViewModel;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PageScannerTest {
+    private static final IndexLayout ONE_COLUMN = createLayout(SqlType.BIGINT);
+    private static final ReadShape FIRST_COLUMN = new ReadShape(0, List.of(0), new RowEncoding.StoredRows());
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void matchesModelAtRecentAndPinnedCuts(long seed) {
+        Random random = new Random(seed);
+        var model = new ViewModel(seed);
+        var replica = new TestTables(ViewModel.LAYOUT);
+        long pinnedCut = 40;
+        for (long cut = ViewModel.START_CUT; cut <= 160; cut++) {
+            replica.applyCut(model.advanceCut(random.nextInt(200), cut % 80 < 45 ? 0.8 : 0.05));
+            long horizon = Math.max(ViewModel.START_CUT, cut - 5 * seed);
+            replica.advanceRetention(horizon, cut < 100 ? new long[] {pinnedCut} : new long[0]);
+            if (random.nextInt(5) == 0) {
+                replica.checkpointAndEvict();
+            }
+            for (int i = 0; i < 10; i++) {
+                long readCut = i == 0 && cut >= pinnedCut && cut < 100 ? pinnedCut : random.nextLong(horizon, cut + 1);
+                ReadRequest request = ViewModel.drawRequest(random, readCut, true);
+                assertThat(replica.read(ViewModel.SHAPE, request))
+                        .as("cut %s of %s", readCut, cut)
+                        .isEqualTo(model.computeRows(request, readCut));
+            }
+        }
+        replica.advanceRetention(160, pinnedCut);
+        assertThat(replica.read(ViewModel.SHAPE, ReadRequest.ofPartition(0, pinnedCut)))
+                .isNull();
+    }
+
+    @Test
+    void releasesMemoryOfDeletedRows() {
+        var model = new ViewModel(1);
+        var replica = new TestTables(ViewModel.LAYOUT);
+        replica.applyCut(model.advanceCut(20_000, 1));
+        long fullBytes = replica.arena.getAllocatedBytes();
+        replica.applyCut(model.advanceCut(40_000, 0));
+        replica.checkpointAndEvict();
+        replica.advanceRetention(model.getLatestCut());
+        assertThat(replica.tables.getSpine().getEntryCount()).isZero();
+        assertThat(replica.arena.getAllocatedBytes()).isLessThan(fullBytes / 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesThroughDeepOffsetsAndDuplicates(boolean isReverse) {
+        var replica = new TestTables(ONE_COLUMN);
+        List<Object> values = new ArrayList<>();
+        for (long value = 0; value < 30_000; value++) {
+            int weight = value == 15_000 ? 200_000 : 1;
+            insertRow(replica, value, weight);
+            values.addAll(Collections.nCopies(weight, value));
+        }
+        var request = new ReadRequest(0, new byte[0], null, isReverse, 10_000, 210_000, 1, true);
+        assertThat(readValues(replica, request))
+                .isEqualTo((isReverse ? values.reversed() : values).subList(10_000, 220_000));
+    }
+
+    @Test
+    void failsOnlyReadsThatIncludeAnErrorRow() {
+        var replica = new TestTables(ONE_COLUMN);
+        LongStream.of(1, 2, 4).forEach(value -> insertRow(replica, value, 1));
+        byte[] error = Codec.of(SqlError.class).encode(new SqlError("22012", "division by zero"));
+        replica.applyChange(2, ChangeFormat.ERROR_CHANNEL, KeyCodec.encodeValue(3L), error, 1);
+        replica.applyChange(3, ChangeFormat.ERROR_CHANNEL, KeyCodec.encodeValue(3L), error, -1);
+        replica.applyChange(4, ChangeFormat.ERROR_CHANNEL, new byte[0], error, 1);
+
+        assertThat(readValues(replica, ReadRequest.ofPartition(0, 1))).containsExactly(1L, 2L, 4L);
+        assertThat(readValues(replica, new ReadRequest(0, new byte[0], null, false, 0, 2, 2, true)))
+                .containsExactly(1L, 2L);
+        assertThat(readValues(replica, new ReadRequest(0, new byte[0], null, true, 0, 1, 2, true)))
+                .containsExactly(4L);
+        assertThatThrownBy(() -> readValues(replica, new ReadRequest(0, new byte[0], null, true, 0, 2, 2, true)))
+                .hasMessage("division by zero");
+        assertThat(readValues(replica, ReadRequest.ofPartition(0, 3))).containsExactly(1L, 2L, 4L);
+        assertThatThrownBy(() -> readValues(replica, new ReadRequest(0, new byte[0], null, false, 0, 1, 4, true)))
+                .hasMessage("division by zero");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SMALLINT,-5",
+        "INTEGER,-70000",
+        "BIGINT,-9223372036854775808",
+        "BIGINT,4000000000000000000",
+        "NUMERIC,-0.050",
+        "DOUBLE,1e100",
+        "BOOLEAN,t",
+        "TEXT,größe",
+        "BYTEA,\\x00ff",
+        "JSONB,[1]",
+        "UUID,a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+        "DATE,1999-12-31",
+        "TIME,01:02:03",
+        "TIMESTAMP,infinity",
+        "TIMESTAMP,2024-02-29 23:59:59.5",
+        "TIMESTAMPTZ,2024-07-01 12:00:00.000001+00"
+    })
+    void writesDataRowsInBothFormats(TypeKind kind, String text) {
+        SqlType type = SqlType.of(kind);
+        ZoneId zone = ZoneId.of("Europe/Berlin");
+        Object value = TextFormat.parse(text, type, zone);
+        var replica = new TestTables(createLayout(type));
+        insertRow(replica, value, 1);
+        var shape = new ReadShape(0, List.of(0, 0), new RowEncoding.DataRows(List.of(false, true), zone.getId()));
+
+        var message = new ByteReader(requireNonNull(replica.read(shape, ReadRequest.ofPartition(0, 1))));
+
+        assertThat(message.readByte()).isEqualTo((byte) 'D');
+        assertThat(message.readInt()).isEqualTo(message.array().length - 1);
+        assertThat(message.readShort()).isEqualTo((short) 2);
+        assertThat(new String(message.readBytes(message.readInt()), UTF_8))
+                .isEqualTo(TextFormat.format(value, type, zone));
+        assertThat(message.readBytes(message.readInt())).isEqualTo(BinaryFormat.encode(value, type));
+        assertThat(message.remaining()).isZero();
+    }
+
+    private static IndexLayout createLayout(SqlType type) {
+        List<Expression> columns = List.of(new Expression.Column(0, type));
+        return new IndexLayout(
+                new Plan.Project(new Plan.Values(List.of(), List.of(type)), columns),
+                List.of(SortKey.ascending(0)),
+                List.of(),
+                columns);
+    }
+
+    private static void insertRow(TestTables replica, Object value, int weight) {
+        replica.applyChange(
+                1,
+                ChangeFormat.SPINE_CHANNEL,
+                KeyCodec.encodeValue(value),
+                RowCodec.encode(new Object[] {value}),
+                weight);
+    }
+
+    private static List<Object> readValues(TestTables replica, ReadRequest request) {
+        return PackedRows.decode(requireNonNull(replica.read(FIRST_COLUMN, request))).stream()
+                .map(row -> requireNonNull(row[0]))
+                .toList();
+    }
+}

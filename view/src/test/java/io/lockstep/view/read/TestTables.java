@@ -1,0 +1,104 @@
+package io.lockstep.view.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.view.ViewModel;
+import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.DiskBlock;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.LoadedBlock;
+import io.lockstep.view.table.VersionedTable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Tables with a writer's operations and an in-memory block store, without an event loop. */
+final class TestTables {
+    final Arena arena = new Arena(4 << 20);
+    final EpochReclaimer reclaimer = new EpochReclaimer(arena);
+    final IndexTables tables;
+    private final Map<Long, byte[]> storedBlocks = new ConcurrentHashMap<>();
+    private long nextDiskId = 1;
+
+    TestTables(IndexLayout layout) {
+        tables = new IndexTables(
+                layout,
+                reclaimer,
+                storedBlocks::get,
+                IndexTables.createEmptyManifests(layout.lookups().size()),
+                ViewModel.START_CUT);
+    }
+
+    void applyCut(List<Frame> frames) {
+        for (Frame frame : frames) {
+            for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); reclaimer.reclaim()) {
+                while (!tables.apply(change, frame.cut())) {
+                    loadMissingBlocks();
+                }
+            }
+        }
+        tables.publish(frames.getLast().cut());
+    }
+
+    void applyChange(long cut, int channel, byte[] key, byte[] value, long weight) {
+        ByteWriter payload = new ByteWriter();
+        ChangeFormat.writeChange(payload, channel, key, value, weight);
+        applyCut(List.of(new Frame(cut, cut, 0, true, payload.toByteArray())));
+    }
+
+    void advanceRetention(long horizon, long... pinnedCuts) {
+        tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts));
+        do {
+            loadMissingBlocks();
+            tables.listTables().forEach(table -> table.vacuum(Integer.MAX_VALUE));
+        } while (!tables.getMissingBlocks().isEmpty());
+        reclaimer.reclaim();
+    }
+
+    /** Stores the dirty blocks, then evicts those that were not accessed since the previous call. */
+    void checkpointAndEvict() {
+        for (VersionedTable table : tables.listTables()) {
+            BlockTable.Capture capture = table.getBlocks().captureCheckpoint(nextDiskId);
+            Arrays.stream(capture.dirtyAddresses())
+                    .forEach(address -> storedBlocks.put(nextDiskId++, arena.copyBlock(address)));
+            Arrays.stream(capture.obsoleteDiskIds()).forEach(storedBlocks::remove);
+            table.getBlocks().finishCheckpoint();
+            table.getBlocks().evict(1);
+        }
+    }
+
+    /** Returns the whole result, following continuations, or null if the cut is not retained. */
+    byte @Nullable [] read(ReadShape shape, ReadRequest request) {
+        ByteWriter output = new ByteWriter();
+        ReadProgram program = new ReadProgram(tables.getLayout(), shape);
+        try (var reader = new GuardedReader(reclaimer, tables.getBlockSource())) {
+            for (ReadRequest next = request; next != null; ) {
+                Page page = reader.read(program, tables, next, next.cut(), output);
+                if (page == null) {
+                    return null;
+                }
+                next = page.next();
+            }
+        }
+        return output.toByteArray();
+    }
+
+    private void loadMissingBlocks() {
+        for (DiskBlock block : tables.getMissingBlocks()) {
+            new LoadedBlock(block, requireNonNull(storedBlocks.get(block.diskId()))).install();
+        }
+        tables.getMissingBlocks().clear();
+    }
+}
