@@ -2,7 +2,6 @@ package io.lockstep.sql.executor;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lockstep.runtime.EventLoop;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -10,6 +9,7 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +25,7 @@ public final class QueryExecution implements RowSource {
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private final Plan plan;
-    private final EventLoop loop;
+    private final Executor sliceExecutor;
     private final ExecutionTask task;
     private final OperatorFactory operators;
     private @Nullable Operator root;
@@ -37,7 +37,7 @@ public final class QueryExecution implements RowSource {
 
     public QueryExecution(Plan plan, EvaluationContext context, ScanProvider scans, ExecutionResources resources) {
         this.plan = plan;
-        this.loop = resources.loop();
+        this.sliceExecutor = resources.sliceExecutor();
         this.task = new ExecutionTask(context, resources, this::scheduleSlice);
         this.operators = new OperatorFactory(task, scans);
     }
@@ -68,7 +68,7 @@ public final class QueryExecution implements RowSource {
     private void scheduleSlice() {
         if (request != null && !isScheduled) {
             isScheduled = true;
-            loop.execute(this::runSlice);
+            sliceExecutor.execute(this::runSlice);
         }
     }
 

@@ -1,0 +1,2 @@
+/** Requests to compare a view with its tables on demand. */
+package io.lockstep.protocol.audit;
