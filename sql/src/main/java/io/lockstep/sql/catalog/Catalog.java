@@ -4,9 +4,11 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.plan.ResultColumn;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,18 @@ public record Catalog(
         return requireFound(findSequence(id), id);
     }
 
+    /** Describes the visible columns of a table or view. */
+    public List<ResultColumn> getColumns(int relationId) {
+        View view = findView(relationId);
+        if (view == null) {
+            return getTable(relationId).getResultColumns();
+        }
+        return IntStream.range(0, view.columns().size())
+                .mapToObj(i -> new ResultColumn(
+                        view.columns().get(i).name(), view.columns().get(i).type(), relationId, i + 1))
+                .toList();
+    }
+
     /** Returns the dataflow-maintained indexes of a table or view. */
     public List<Index> getIndexes(int relationId) {
         return indexes.stream()
@@ -106,7 +120,12 @@ public record Catalog(
         for (Table table : tables) {
             if (table.hasPrimaryKey()) {
                 result.add(new Index(
-                        table.id() + 1, table.primaryKeyName(), table.id(), table.getPrimaryKeyOrder(), true, true));
+                        table.getPrimaryKeyIndexId(),
+                        table.primaryKeyName(),
+                        table.id(),
+                        table.getPrimaryKeyOrder(),
+                        true,
+                        true));
             }
             result.addAll(table.localIndexes());
         }

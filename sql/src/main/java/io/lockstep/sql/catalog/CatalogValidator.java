@@ -2,12 +2,8 @@ package io.lockstep.sql.catalog;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.type.SqlType;
-import io.lockstep.sql.type.TypeKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,16 +50,11 @@ final class CatalogValidator {
             checkColumnsExist(key.parentTableId(), List.of(), "constraint " + key.name() + " on table " + table.name());
         }
         for (TableColumn column : table.columns()) {
-            if (column.defaultValue() != null) {
-                Expressions.forEachNode(column.defaultValue(), node -> {
-                    if (node instanceof Expression.Literal(Long id, SqlType type)
-                            && type.is(TypeKind.REGCLASS)
-                            && catalog.findRelation(id.intValue()) == null) {
-                        throw createMissingRelationError(
-                                id.intValue(),
-                                "default value for column " + column.name() + " of table " + table.name());
-                    }
-                });
+            for (int id : column.getReferencedRelationIds()) {
+                if (catalog.findRelation(id) == null) {
+                    throw createMissingRelationError(
+                            id, "default value for column " + column.name() + " of table " + table.name());
+                }
             }
         }
     }
@@ -79,6 +70,10 @@ final class CatalogValidator {
         Plans.forEachNode(view.plan(), node -> {
             if (node instanceof Plan.TableScan scan) {
                 checkColumnsExist(scan.table().id(), scan.columns(), dependent);
+                if (!scan.types()
+                        .equals(new Plan.TableScan(catalog.getTable(scan.table().id()), scan.columns()).types())) {
+                    throw SqlException.unsupported("changing the type of a column that " + dependent + " uses");
+                }
             } else if (node instanceof Plan.ViewScan scan) {
                 View input = catalog.findView(scan.viewId());
                 if (input == null) {

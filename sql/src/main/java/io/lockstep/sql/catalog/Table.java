@@ -1,5 +1,6 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,10 @@ public record Table(
         return !primaryKey.isEmpty();
     }
 
+    public int getPrimaryKeyIndexId() {
+        return id + 1;
+    }
+
     public int getShardKeyColumn() {
         return primaryKey.getFirst();
     }
@@ -54,6 +59,13 @@ public record Table(
         return IntStream.range(0, columns.size())
                 .filter(i -> !columns.get(i).isDropped())
                 .boxed()
+                .toList();
+    }
+
+    /** Describes the columns that are not dropped. */
+    public List<ResultColumn> getResultColumns() {
+        return getVisibleColumns().stream()
+                .map(i -> new ResultColumn(columns.get(i).name(), columns.get(i).type(), id, i + 1))
                 .toList();
     }
 

@@ -1,7 +1,11 @@
 package io.lockstep.sql.catalog;
 
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +31,20 @@ public record TableColumn(
 
     public static TableColumn of(String name, SqlType type, boolean isNotNull) {
         return new TableColumn(name, type, isNotNull, null, Identity.NONE, null, false);
+    }
+
+    /** Returns the ids of the relations that the default names, such as the sequence of a {@code nextval} call. */
+    public List<Integer> getReferencedRelationIds() {
+        List<Integer> ids = new ArrayList<>();
+        if (defaultValue != null) {
+            Expressions.forEachNode(defaultValue, node -> {
+                if (node instanceof Expression.Literal(Long id, SqlType _)
+                        && node.type().is(TypeKind.REGCLASS)) {
+                    ids.add(id.intValue());
+                }
+            });
+        }
+        return ids;
     }
 
     public TableColumn withName(String newName) {

@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.type.Values;
 import java.util.List;
 import java.util.StringJoiner;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Functions of text. Positions count code points from 1, and letter case is ASCII's, as in collation C. */
 final class TextFunctions {
     private static final Pattern FORMAT_SPECIFIER = Pattern.compile("%(?:([1-9]\\d{0,3})\\$)?(.?)");
-    private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
 
     private TextFunctions() {}
 
@@ -34,7 +34,7 @@ final class TextFunctions {
         functions.addUnary("chr(int4): text", TextFunctions::convertCodePoint);
         functions.addUnary("boolout(bool): text", (Boolean value) -> value ? "t" : "f");
         functions.addUnary("quote_literal(text): text", TextFunctions::quoteLiteral);
-        functions.addUnary("quote_ident(text): text", TextFunctions::quoteIdentifier);
+        functions.addUnary("quote_ident(text): text", Identifiers::quote);
         functions.addBinary(
                 "starts_with ^@(text, text): bool", (String text, String prefix) -> text.startsWith(prefix));
         functions.addBinary(
@@ -241,7 +241,7 @@ final class TextFunctions {
                 if (value == null) {
                     throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the argument of %I must not be null");
                 }
-                yield quoteIdentifier(value);
+                yield Identifiers.quote(value);
             }
             default -> throw SqlException.unsupported("format() specifier %" + conversion);
         };
@@ -249,9 +249,5 @@ final class TextFunctions {
 
     private static String quoteLiteral(String text) {
         return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
-    }
-
-    private static String quoteIdentifier(String text) {
-        return PLAIN_IDENTIFIER.matcher(text).matches() ? text : '"' + text.replace("\"", "\"\"") + '"';
     }
 }

@@ -35,10 +35,20 @@ public sealed interface Plan {
         }
     }
 
-    record ViewScan(int viewId, String name, List<Integer> columns, List<SqlType> types) implements Scan {}
+    record ViewScan(int viewId, String name, List<Integer> columns, List<ResultColumn> outputs) implements Scan {
+        @Override
+        public List<SqlType> types() {
+            return outputs.stream().map(ResultColumn::type).toList();
+        }
+    }
 
     /** Reads a system relation. {@code name} is qualified, such as {@code lockstep.shards}. */
-    record SystemScan(String name, List<Integer> columns, List<SqlType> types) implements Scan {}
+    record SystemScan(String name, List<Integer> columns, List<ResultColumn> outputs) implements Scan {
+        @Override
+        public List<SqlType> types() {
+            return outputs.stream().map(ResultColumn::type).toList();
+        }
+    }
 
     /** Rows of expressions without input columns. A SELECT without FROM reads one row of no columns. */
     record Values(List<List<Expression>> rows, List<SqlType> types) implements Plan {}

@@ -26,10 +26,7 @@ public final class Plans {
 
     public static Plan.ViewScan scanView(View view) {
         return new Plan.ViewScan(
-                view.id(),
-                view.name(),
-                getOrdinals(view.columns().size()),
-                view.columns().stream().map(ResultColumn::type).toList());
+                view.id(), view.name(), getOrdinals(view.columns().size()), view.columns());
     }
 
     /** Returns the integers from 0 to {@code count - 1}. */
@@ -52,7 +49,7 @@ public final class Plans {
 
     /** Returns the optimized plan with views replaced by their queries, over the tables as {@code catalog} has them. */
     public static Plan inlineViews(Plan plan, Catalog catalog) {
-        return expandScans(plan, catalog);
+        return Optimizer.optimize(expandScans(plan, catalog));
     }
 
     private static Plan expandScans(Plan plan, Catalog catalog) {
@@ -93,14 +90,33 @@ public final class Plans {
     /** Visits every node, parents first, including the plans of subqueries. */
     public static void forEachNode(Plan plan, Consumer<Plan> visitor) {
         visitor.accept(plan);
+        getSubqueries(plan).forEach(subquery -> forEachNode(subquery, visitor));
+        getInputs(plan).forEach(child -> forEachNode(child, visitor));
+    }
+
+    /** Returns the number of nodes in {@code expression}, or a number above {@code limit} as soon as it has more. */
+    public static int countNodes(Expression expression, int limit) {
+        int count = 1;
+        for (Expression child : Expressions.getChildren(expression)) {
+            if (count > limit) {
+                break;
+            }
+            count += countNodes(child, limit - count);
+        }
+        return count;
+    }
+
+    /** Returns the plans of the subqueries in the expressions of the node {@code plan} itself. */
+    public static List<Plan> getSubqueries(Plan plan) {
+        List<Plan> subqueries = new ArrayList<>();
         for (Expression expression : getExpressions(plan)) {
             Expressions.forEachNode(expression, node -> {
                 if (node instanceof Expression.Subquery subquery) {
-                    forEachNode(subquery.plan(), visitor);
+                    subqueries.add(subquery.plan());
                 }
             });
         }
-        getInputs(plan).forEach(input -> forEachNode(input, visitor));
+        return subqueries;
     }
 
     /** Returns every scan, including those of subqueries. */

@@ -33,7 +33,7 @@ public record ScanQuery(
     }
 
     /** Returns whether a shard or view replica can evaluate {@code expression}. */
-    static boolean isPortable(Expression expression) {
+    public static boolean isPortable(Expression expression) {
         return !Expressions.containsSubquery(expression) && !Expressions.usesSession(expression);
     }
 
@@ -45,7 +45,7 @@ public record ScanQuery(
     private @Nullable ScanQuery absorb(Plan parent) {
         boolean isLimited = limit != null || offset != null;
         // Substituting a volatile output would evaluate it more than once.
-        boolean isSubstitutable = outputs.stream().allMatch(Expressions::isDeterministic);
+        boolean isSubstitutable = outputs.stream().noneMatch(Expressions::isVolatile);
         return switch (parent) {
             case Plan.Project node
             when isSubstitutable ->

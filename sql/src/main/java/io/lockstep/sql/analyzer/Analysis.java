@@ -1,0 +1,101 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.syntax.NestingLimit;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What all binders of one statement share. */
+final class Analysis {
+    /** BETWEEN, simple CASE, NULLIF and WITH repeat their operand, so nesting them multiplies a statement's size. */
+    private static final int MAX_NODE_COUNT = 2_000_000;
+
+    private final Catalog catalog;
+    private final RelationResolver relations;
+    private final EvaluationContext session;
+    private final ExpressionFactory factory;
+    private final List<SqlType> parameterTypes;
+    private final NestingLimit nesting = new NestingLimit();
+    private int nodeCount;
+
+    Analysis(
+            Catalog catalog,
+            Map<String, List<ResultColumn>> systemViews,
+            EvaluationContext session,
+            List<SqlType> declaredTypes) {
+        this.catalog = catalog;
+        this.session = session;
+        relations = new RelationResolver(catalog, systemViews);
+        parameterTypes = new ArrayList<>(declaredTypes);
+        factory = new ExpressionFactory(session, this::setParameterType);
+    }
+
+    Catalog getCatalog() {
+        return catalog;
+    }
+
+    RelationResolver getRelations() {
+        return relations;
+    }
+
+    EvaluationContext getSession() {
+        return session;
+    }
+
+    ExpressionFactory getFactory() {
+        return factory;
+    }
+
+    Expression getParameter(int index) {
+        while (parameterTypes.size() <= index) {
+            parameterTypes.add(SqlType.UNKNOWN);
+        }
+        return new Expression.Parameter(index, parameterTypes.get(index));
+    }
+
+    /** Returns the types of the parameters seen so far. One that nothing constrains is text. */
+    List<SqlType> getParameterTypes() {
+        return parameterTypes.stream()
+                .map(type -> type.isUnknown() ? SqlType.TEXT : type)
+                .toList();
+    }
+
+    private void setParameterType(SqlType type, int index) {
+        SqlType previous = parameterTypes.set(index, type);
+        if (!previous.isUnknown() && !previous.equals(type) && !(previous.isString() && type.isString())) {
+            throw new SqlException(
+                            SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + (index + 1))
+                    .withDetail(previous + " versus " + type);
+        }
+    }
+
+    /** Binds one nested node. */
+    <T> T descend(Supplier<T> step) {
+        addNodes(1);
+        return nesting.descend(step);
+    }
+
+    /** Accounts for a bound expression that the plan contains once more. */
+    void addRepetition(Expression expression) {
+        addNodes(Plans.countNodes(expression, MAX_NODE_COUNT));
+    }
+
+    void addNodes(int count) {
+        nodeCount += count;
+        if (nodeCount > MAX_NODE_COUNT) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "statement expands to more than " + MAX_NODE_COUNT + " plan and expression nodes");
+        }
+    }
+}

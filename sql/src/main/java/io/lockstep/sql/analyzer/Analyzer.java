@@ -1,0 +1,131 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.plan.BoundStatement;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Optimizer;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.sql.syntax.QuerySyntax;
+import io.lockstep.sql.syntax.Statement;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.util.List;
+import java.util.Map;
+
+/** Binds parsed statements under one catalog version. */
+public final class Analyzer {
+    private final Catalog catalog;
+    private final Map<String, List<ResultColumn>> systemViews;
+    private final EvaluationContext session;
+
+    /**
+     * Creates an analyzer.
+     *
+     * @param systemViews the columns of the system relations that the caller serves, by qualified name
+     * @param session supplies the time zone of literals, and {@code now()} for the default of an added column
+     */
+    public Analyzer(Catalog catalog, Map<String, List<ResultColumn>> systemViews, EvaluationContext session) {
+        this.catalog = catalog;
+        this.systemViews = systemViews;
+        this.session = session;
+    }
+
+    /** Binds {@code statement}, inferring the type of each parameter that {@code declaredTypes} omits or has as unknown. */
+    public BoundStatement analyze(Statement statement, List<SqlType> declaredTypes) {
+        Analysis analysis = new Analysis(catalog, systemViews, session, declaredTypes);
+        BoundCommand bound = bind(statement, analysis);
+        return new BoundStatement(bound.command(), statement.tag(), analysis.getParameterTypes(), bound.columns());
+    }
+
+    private static BoundCommand bind(Statement statement, Analysis analysis) {
+        return switch (statement) {
+            case Statement.Utility utility -> BoundCommand.withoutRows(utility.command());
+            case Statement.Definition definition ->
+                BoundCommand.withoutRows(new DdlBinder(analysis).bind(definition.ddl()));
+            case Statement.Select select -> bindSelect(select.query(), analysis);
+            case Statement.Insert insert -> new InsertBinder(analysis, insert.target()).bind(insert);
+            case Statement.Update update -> new ModificationBinder(analysis, update.target()).bindUpdate(update);
+            case Statement.Delete delete -> new ModificationBinder(analysis, delete.target()).bindDelete(delete);
+            case Statement.CopyFrom copy ->
+                BoundCommand.withoutRows(new InsertBinder(
+                                analysis,
+                                new Statement.Target(copy.table(), copy.table().name(), List.of()))
+                        .bindCopy(copy));
+            case Statement.CopyTo copy -> {
+                BoundQuery query = bindResult(copy.query(), analysis);
+                yield BoundCommand.withoutRows(new Command.CopyTo(query.plan(), query.columns(), copy.options()));
+            }
+            case Statement.Subscribe subscribe ->
+                BoundCommand.withoutRows(new Command.Subscribe(
+                        analysis.getRelations()
+                                .getTableOrView(subscribe.relation())
+                                .id(),
+                        subscribe.afterCut(),
+                        subscribe.options()));
+            case Statement.Explain explain ->
+                new BoundCommand(
+                        new Command.Explain(bindNested(explain.statement(), analysis)),
+                        List.of(ResultColumn.of("QUERY PLAN", SqlType.TEXT)));
+            case Statement.DeclareCursor declare ->
+                BoundCommand.withoutRows(new Command.DeclareCursor(
+                        declare.name(), declare.isHoldable(), bindNested(declare.query(), analysis)));
+            case Statement.Execute execute ->
+                BoundCommand.withoutRows(new Command.Execute(execute.name(), bindArguments(execute, analysis)));
+        };
+    }
+
+    private static BoundStatement bindNested(Statement statement, Analysis analysis) {
+        BoundCommand bound = bind(statement, analysis);
+        return new BoundStatement(bound.command(), statement.tag(), analysis.getParameterTypes(), bound.columns());
+    }
+
+    private static List<Expression> bindArguments(Statement.Execute execute, Analysis analysis) {
+        List<Expression> arguments =
+                new TermBinder(analysis, Scope.EMPTY, "EXECUTE parameters").bindAll(execute.arguments());
+        if (arguments.stream().anyMatch(Expressions::containsSubquery)) {
+            throw SqlException.unsupported("a subquery in an EXECUTE parameter");
+        }
+        return arguments;
+    }
+
+    private static BoundCommand bindSelect(QuerySyntax syntax, Analysis analysis) {
+        BoundQuery query =
+                bindResult(syntax instanceof QuerySyntax.Locking locking ? locking.body() : syntax, analysis);
+        return new BoundCommand(
+                new Command.Query(
+                        query.plan(), syntax instanceof QuerySyntax.Locking ? createLock(query.plan()) : null),
+                query.columns());
+    }
+
+    /** Binds a query whose rows go to the client. Object identifiers become names, which only the catalog knows. */
+    private static BoundQuery bindResult(QuerySyntax syntax, Analysis analysis) {
+        BoundQuery query = new QueryBinder(analysis, Scope.EMPTY)
+                .bind(syntax)
+                .mapOutputs((output, _) ->
+                        output.type().isObjectIdentifier() && !output.type().is(TypeKind.OID)
+                                ? analysis.getFactory().coerce(output, SqlType.TEXT, CastContext.EXPLICIT)
+                                : output);
+        return new BoundQuery(Optimizer.optimize(query.plan()), query.columns());
+    }
+
+    private static WritePlan.Lock createLock(Plan plan) {
+        ScanQuery query = ScanQuery.match(plan);
+        if (query != null && query.scan() instanceof Plan.TableScan scan) {
+            Expression shardKey =
+                    query.getAccessPath(scan.table().getPrimaryKeyOrder()).getPartitionKey();
+            if (shardKey != null && Expressions.isDeterministic(shardKey)) {
+                return new WritePlan.Lock(scan.table().id(), shardKey);
+            }
+        }
+        throw SqlException.unsupported("FOR UPDATE on anything but one shard key value of one table")
+                .withHint("Compare the first column of the primary key with a value.");
+    }
+}

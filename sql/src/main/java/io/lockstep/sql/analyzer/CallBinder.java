@@ -1,0 +1,134 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.expression.ResolvedAggregate;
+import io.lockstep.sql.function.AggregateFunction;
+import io.lockstep.sql.plan.AggregateCall;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.syntax.SortItem;
+import io.lockstep.sql.syntax.Term;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds calls of scalar, aggregate, window and set-returning functions. */
+final class CallBinder {
+    private final Analysis analysis;
+    private final TermBinder terms;
+    private final String clause;
+    private final @Nullable DerivedColumns derivedColumns;
+
+    CallBinder(Analysis analysis, TermBinder terms, String clause, @Nullable DerivedColumns derivedColumns) {
+        this.analysis = analysis;
+        this.terms = terms;
+        this.clause = clause;
+        this.derivedColumns = derivedColumns;
+    }
+
+    Expression bindCall(Term.Call call) {
+        AggregateFunction aggregate = AggregateFunction.findByName(call.name());
+        if (aggregate != null) {
+            return bindAggregate(aggregate, call);
+        }
+        Expression result = bindPlainCall(call);
+        if (!SetReturningFunctions.contains(call.name())) {
+            return result;
+        }
+        DerivedColumns columns = getDerivedColumns(SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
+        Expression element = columns.add(new DerivedColumns.Element(result, false));
+        return SetReturningFunctions.isExpandArray(call.name())
+                ? analysis.getFactory()
+                        .createArray(List.of(element, columns.add(new DerivedColumns.Element(result, true))))
+                : element;
+    }
+
+    /** Returns the value of a scalar function, or all rows of a set-returning function as an array. */
+    Expression bindPlainCall(Term.Call call) {
+        if (call.isDistinct() || call.filter() != null || !call.order().isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "DISTINCT, ORDER BY or FILTER specified, but " + call.name() + " is not an aggregate function");
+        }
+        List<Expression> arguments = terms.bindAll(call.arguments());
+        if (SetReturningFunctions.returnsArgumentElements(call.name())
+                && arguments.size() == 1
+                && arguments.getFirst().type().category() == 'A') {
+            return arguments.getFirst();
+        }
+        Expression result = analysis.getFactory().createCall(call.name(), arguments);
+        if (result instanceof Expression.Case) {
+            analysis.addRepetition(result);
+        }
+        return result;
+    }
+
+    private Expression bindAggregate(AggregateFunction function, Term.Call call) {
+        DerivedColumns columns = getDerivedColumns(SqlState.GROUPING_ERROR, "aggregate");
+        if (call.arguments().isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "aggregate function " + call.name() + " needs an argument");
+        }
+        boolean isStar = call.arguments().equals(List.of(new Term.Star(null)));
+        ResolvedAggregate resolved =
+                analysis.getFactory().resolveAggregate(function, isStar ? List.of() : terms.bindAll(call.arguments()));
+        AggregateCall bound = new AggregateCall(
+                function,
+                resolved.arguments(),
+                call.isDistinct(),
+                terms.bindCondition(call.filter()),
+                List.of(),
+                resolved.type());
+        DerivedColumns.Ordering order = bindOrdering(call.order());
+        List<Expression> operands = Stream.of(bound.arguments(), List.of(bound.filter()), order.values())
+                .flatMap(List::stream)
+                .toList();
+        if (operands.stream().anyMatch(columns::isDerived)) {
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR,
+                    "aggregate function calls cannot contain aggregate, window or set-returning function calls");
+        }
+        if (containsNode(operands, Expression.OuterReference.class)
+                && !containsNode(operands, Expression.Column.class)) {
+            throw SqlException.unsupported("an aggregate of only an enclosing query's columns");
+        }
+        return columns.add(new DerivedColumns.Aggregation(bound, order));
+    }
+
+    Expression bindWindowCall(Term.WindowCall window) {
+        DerivedColumns columns = getDerivedColumns(SqlState.WINDOWING_ERROR, "window");
+        for (Plan.RankFunction function : Plan.RankFunction.values()) {
+            if (window.call().equals(Term.Call.of(function.name().toLowerCase(Locale.ROOT), List.of()))) {
+                return columns.add(new DerivedColumns.Rank(
+                        function,
+                        window.partitionBy().stream().map(terms::bindStandalone).toList(),
+                        bindOrdering(window.order())));
+            }
+        }
+        throw SqlException.unsupported("window function " + window.call().name())
+                .withHint("The window functions are row_number(), rank() and dense_rank().");
+    }
+
+    private DerivedColumns.Ordering bindOrdering(List<SortItem> items) {
+        return new DerivedColumns.Ordering(
+                items.stream().map(item -> terms.bindStandalone(item.term())).toList(),
+                IntStream.range(0, items.size())
+                        .mapToObj(i -> items.get(i).toSortKey(i))
+                        .toList());
+    }
+
+    private DerivedColumns getDerivedColumns(String sqlState, String functionKind) {
+        if (derivedColumns == null) {
+            throw new SqlException(sqlState, functionKind + " functions are not allowed in " + clause);
+        }
+        return derivedColumns;
+    }
+
+    private static boolean containsNode(List<Expression> expressions, Class<? extends Expression> nodeClass) {
+        return expressions.stream().anyMatch(expression -> Expressions.anyMatch(expression, nodeClass::isInstance));
+    }
+}

@@ -1,0 +1,243 @@
+package io.lockstep.sql.analyzer;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.RelationKind;
+import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Optimizer;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.syntax.DdlSyntax;
+import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.syntax.RelationName;
+import io.lockstep.sql.syntax.SequenceOptions;
+import io.lockstep.sql.syntax.SortItem;
+import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Binds schema statements to {@link CatalogChange}s. */
+final class DdlBinder {
+    private final Analysis analysis;
+    private final Catalog catalog;
+    private final RelationResolver relations;
+
+    DdlBinder(Analysis analysis) {
+        this.analysis = analysis;
+        catalog = analysis.getCatalog();
+        relations = analysis.getRelations();
+    }
+
+    Command bind(DdlSyntax ddl) {
+        Command command = switch (ddl) {
+            case DdlSyntax.CreateTable create ->
+                bindCreate(
+                        create.name(),
+                        create.ifNotExists(),
+                        name -> new TableBinder(
+                                        analysis, Table.of(CatalogObject.UNASSIGNED_ID, name, List.of(), List.of()))
+                                .bind(create.actions()));
+            case DdlSyntax.CreateView create ->
+                create.orReplace() && relations.findRelation(create.name()) != null
+                        ? createCommand(new CatalogChange.ReplaceView(bindView(create, getViewId(create.name()))))
+                        : bindCreate(
+                                create.name(),
+                                create.ifNotExists(),
+                                _ -> createCommand(
+                                        new CatalogChange.CreateView(bindView(create, CatalogObject.UNASSIGNED_ID))));
+            case DdlSyntax.CreateIndex create -> bindCreateIndex(create);
+            case DdlSyntax.CreateSequence create ->
+                bindCreate(
+                        create.name(),
+                        create.ifNotExists(),
+                        name -> createCommand(new CatalogChange.CreateSequence(
+                                createSequence(name, create.options(), SqlType.BIGINT, 0))));
+            case DdlSyntax.AlterTable alter ->
+                bindAlter(
+                        alter.name(),
+                        alter.ifExists(),
+                        () -> new TableBinder(analysis, relations.getTable(alter.name())).bind(alter.actions()));
+            case DdlSyntax.Rename rename ->
+                bindAlter(
+                        rename.name(),
+                        rename.ifExists(),
+                        () -> createCommand(
+                                bindRename(relations.getRelation(rename.name(), rename.kind()), rename.newName())));
+            case DdlSyntax.Drop drop -> new DropBinder(analysis).bindDrop(drop);
+            case DdlSyntax.Truncate truncate -> new DropBinder(analysis).bindTruncate(truncate);
+            case DdlSyntax.RefreshView refresh -> new Command.RefreshView(getViewId(refresh.name()));
+            case DdlSyntax.DropUser drop ->
+                drop.ifExists() && catalog.findUser(drop.name()) == null
+                        ? createSkip("role \"" + drop.name() + "\" does not exist")
+                        : createCommand(new CatalogChange.DropUser(drop.name()));
+        };
+        if (!analysis.getParameterTypes().isEmpty()) {
+            throw SqlException.unsupported("a parameter in a schema statement");
+        }
+        return command;
+    }
+
+    private Command bindCreate(RelationName name, boolean ifNotExists, Function<String, Command> binder) {
+        if (relations.findRelation(name) == null) {
+            return binder.apply(RelationResolver.getNewName(name));
+        }
+        String message = "relation \"" + name.name() + "\" already exists";
+        if (!ifNotExists) {
+            throw new SqlException(SqlState.DUPLICATE_TABLE, message);
+        }
+        return createSkip(message);
+    }
+
+    private Command bindAlter(RelationName name, boolean ifExists, Supplier<Command> binder) {
+        return ifExists && relations.findRelation(name) == null
+                ? createSkip("relation \"" + name + "\" does not exist")
+                : binder.get();
+    }
+
+    private int getViewId(RelationName name) {
+        return relations.getRelation(name, RelationKind.MATERIALIZED_VIEW).id();
+    }
+
+    private View bindView(DdlSyntax.CreateView create, int id) {
+        BoundQuery query =
+                new QueryBinder(analysis, Scope.EMPTY).bind(create.query()).withColumnNames(create.columnNames());
+        RelationResolver.checkDistinctColumns(Lists.transform(query.columns(), ResultColumn::name));
+        List<ResultColumn> columns = query.columns().stream()
+                .map(column -> ResultColumn.of(column.name(), TableBinder.requireStorable(column.type())))
+                .toList();
+        return new View(
+                id, create.name().name(), columns, Optimizer.optimizeView(query.plan()), create.sql(), create.isFlat());
+    }
+
+    private Command bindCreateIndex(DdlSyntax.CreateIndex create) {
+        CatalogObject relation = relations.getTableOrView(create.relation());
+        Scope scope = Scope.EMPTY.withFields(Scope.createFields(null, catalog.getColumns(relation.id()), 0));
+        List<SortKey> keys = new ArrayList<>();
+        List<String> columnNames = new ArrayList<>();
+        for (SortItem item : create.keys()) {
+            if (!(item.term() instanceof Term.ColumnName column)) {
+                throw SqlException.unsupported("an index on an expression")
+                        .withHint("Compute the expression as a column of a materialized view, and index that.");
+            }
+            keys.add(item.toSortKey(scope.resolveColumn(column).column().attributeNumber() - 1));
+            columnNames.add(column.name());
+        }
+        RelationResolver.checkDistinctColumns(columnNames);
+        String name = create.name() != null
+                ? create.name()
+                : generateName(
+                        relation.name(), columnNames, "idx", candidate -> catalog.findRelation(candidate) != null);
+        return bindCreate(
+                new RelationName(null, name, 0),
+                create.ifNotExists(),
+                _ -> addIndex(
+                        relation,
+                        new Index(CatalogObject.UNASSIGNED_ID, name, relation.id(), keys, create.isUnique(), false)));
+    }
+
+    private Command addIndex(CatalogObject relation, Index index) {
+        if (relation instanceof Table table
+                && (index.isUnique()
+                        || (table.hasPrimaryKey() && index.keys().getFirst().column() == table.getShardKeyColumn()))) {
+            TableDraft draft = new TableDraft(table);
+            TableConstraints constraints = new TableConstraints(analysis, draft);
+            constraints.addLocalIndex(index);
+            constraints.checkLocality();
+            return draft.toCommand(List.of(), List.of());
+        }
+        if (index.isUnique()) {
+            throw SqlException.unsupported("a unique index on a materialized view")
+                    .withHint("Omit UNIQUE; REFRESH CONCURRENTLY does not need it.");
+        }
+        return createCommand(new CatalogChange.CreateIndex(index));
+    }
+
+    private CatalogChange bindRename(CatalogObject relation, String newName) {
+        if (relation instanceof Table table) {
+            TableDraft draft = new TableDraft(table);
+            draft.name = newName;
+            return draft.toChange();
+        }
+        if (relation instanceof Index index && catalog.findIndex(index.id()) == null) {
+            TableDraft draft = new TableDraft(catalog.getTable(index.relationId()));
+            if (!Collections.replaceAll(draft.localIndexes, index, index.withName(newName))) {
+                draft.primaryKeyName = newName;
+            }
+            return draft.toChange();
+        }
+        return new CatalogChange.Rename(relation.id(), newName);
+    }
+
+    static Sequence createSequence(String name, SequenceOptions options, SqlType defaultType, int ownerColumn) {
+        SqlType type = Objects.requireNonNullElse(options.type(), defaultType);
+        if (!type.isInteger()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "a sequence or identity must be smallint, integer or bigint, not " + type);
+        }
+        long typeMaximum = Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.length());
+        boolean isAscending = options.increment() > 0;
+        long minValue = Objects.requireNonNullElse(options.minValue(), isAscending ? 1 : ~typeMaximum);
+        long maxValue = Objects.requireNonNullElse(options.maxValue(), isAscending ? typeMaximum : -1);
+        long start = Objects.requireNonNullElse(options.start(), isAscending ? minValue : maxValue);
+        if (options.increment() == 0
+                || minValue < ~typeMaximum
+                || maxValue > typeMaximum
+                || minValue >= maxValue
+                || start < minValue
+                || start > maxValue) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "invalid options for a sequence of type %s: INCREMENT %d MINVALUE %d MAXVALUE %d START %d"
+                            .formatted(type, options.increment(), minValue, maxValue, start));
+        }
+        return new Sequence(
+                CatalogObject.UNASSIGNED_ID,
+                name,
+                type,
+                start,
+                options.increment(),
+                minValue,
+                maxValue,
+                CatalogObject.UNASSIGNED_ID,
+                ownerColumn);
+    }
+
+    /** Returns a name such as {@code orders_status_idx}, with a number appended if that one is taken. */
+    static String generateName(
+            String relationName, List<String> columnNames, String suffix, Predicate<String> isTaken) {
+        String stem =
+                Stream.concat(Stream.of(relationName), columnNames.stream()).collect(Collectors.joining("_"));
+        for (int attempt = 0; ; attempt++) {
+            String ending = "_" + suffix + (attempt == 0 ? "" : attempt);
+            String name = Identifiers.truncate(stem, Identifiers.MAX_BYTE_LENGTH - ending.length()) + ending;
+            if (!isTaken.test(name)) {
+                return name;
+            }
+        }
+    }
+
+    private static Command createCommand(CatalogChange change) {
+        return new Command.Ddl(change, List.of(), null);
+    }
+
+    private static Command createSkip(String reason) {
+        return new Command.Ddl(null, List.of(reason + ", skipping"), null);
+    }
+}

@@ -1,0 +1,164 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.RelationKind;
+import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.syntax.DdlSyntax;
+import io.lockstep.sql.syntax.RelationName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Binds DROP and TRUNCATE, following dependencies for CASCADE. */
+final class DropBinder {
+    private final Catalog catalog;
+    private final RelationResolver relations;
+    private final List<String> notices = new ArrayList<>();
+    private final Set<Integer> droppedIds = new LinkedHashSet<>();
+    private final Map<Integer, TableDraft> alteredTables = new LinkedHashMap<>();
+
+    DropBinder(Analysis analysis) {
+        catalog = analysis.getCatalog();
+        relations = analysis.getRelations();
+    }
+
+    /** Returns the views with a scan that {@code isAffected} accepts, and all views that depend on those. */
+    static List<View> findDependentViews(Catalog catalog, Predicate<Plan.Scan> isAffected) {
+        Map<Integer, View> found = new LinkedHashMap<>();
+        int previousCount;
+        do {
+            previousCount = found.size();
+            for (View view : catalog.views()) {
+                if (Plans.getScans(view.plan()).stream()
+                        .anyMatch(scan -> isAffected.test(scan)
+                                || (scan instanceof Plan.ViewScan input && found.containsKey(input.viewId())))) {
+                    found.put(view.id(), view);
+                }
+            }
+        } while (found.size() > previousCount);
+        return List.copyOf(found.values());
+    }
+
+    Command.Ddl bindDrop(DdlSyntax.Drop drop) {
+        for (RelationName name : drop.names()) {
+            if (drop.ifExists() && relations.findRelation(name) == null) {
+                notices.add(drop.kind() + " \"" + name + "\" does not exist, skipping");
+            } else {
+                dropRelation(relations.getRelation(name, drop.kind()));
+            }
+        }
+        if (drop.isCascade()) {
+            dropDependents();
+        }
+        return createCommand(Stream.concat(
+                        alteredTables.values().stream().map(TableDraft::toChange),
+                        droppedIds.stream().map(CatalogChange.Drop::new))
+                .toList());
+    }
+
+    private void dropRelation(CatalogObject relation) {
+        if ((relation instanceof Index index && index.isConstraint())
+                || (relation instanceof Sequence sequence && sequence.ownerTableId() != 0)) {
+            throw new SqlException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop %s %s because a constraint or column requires it"
+                                    .formatted(RelationKind.of(relation), relation.name()))
+                    .withHint("Drop that constraint or column instead.");
+        }
+        if (relation instanceof Index index && catalog.findIndex(index.id()) == null) {
+            getDraft(index.relationId()).localIndexes.remove(index);
+        } else {
+            droppedIds.add(relation.id());
+        }
+    }
+
+    private void dropDependents() {
+        for (View view : findDependentViews(
+                catalog,
+                scan -> (scan instanceof Plan.TableScan tableScan
+                                && droppedIds.contains(tableScan.table().id()))
+                        || (scan instanceof Plan.ViewScan viewScan && droppedIds.contains(viewScan.viewId())))) {
+            if (droppedIds.add(view.id())) {
+                notices.add("drop cascades to materialized view " + view.name());
+            }
+        }
+        for (Table table : catalog.tables()) {
+            if (!droppedIds.contains(table.id())) {
+                dropReferences(table);
+            }
+        }
+    }
+
+    private void dropReferences(Table table) {
+        for (ForeignKey key : table.foreignKeys()) {
+            if (droppedIds.contains(key.parentTableId())) {
+                getDraft(table.id()).foreignKeys.remove(key);
+                notices.add("drop cascades to constraint " + key.name() + " on table " + table.name());
+            }
+        }
+        for (int ordinal : table.getVisibleColumns()) {
+            TableColumn column = table.columns().get(ordinal);
+            if (column.getReferencedRelationIds().stream().anyMatch(droppedIds::contains)) {
+                getDraft(table.id()).columns.set(ordinal, column.withDefault(null, TableColumn.Identity.NONE));
+                notices.add("drop cascades to default value for column " + column.name() + " of table " + table.name());
+            }
+        }
+    }
+
+    Command.Ddl bindTruncate(DdlSyntax.Truncate truncate) {
+        List<Integer> tableIds = truncate.names().stream()
+                .map(name -> relations.getTable(name).id())
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (int i = 0; i < tableIds.size(); i++) {
+            Table parent = catalog.getTable(tableIds.get(i));
+            ModificationBinder.rejectIfReferencedAcrossShards(catalog, parent, "TRUNCATE");
+            for (Table child : catalog.tables()) {
+                if (!tableIds.contains(child.id())
+                        && child.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parent.id())) {
+                    if (!truncate.isCascade()) {
+                        throw new SqlException(
+                                        SqlState.FEATURE_NOT_SUPPORTED,
+                                        "cannot truncate table \"%s\", which table \"%s\" references"
+                                                .formatted(parent.name(), child.name()))
+                                .withHint("Truncate both at the same time, or use TRUNCATE ... CASCADE.");
+                    }
+                    tableIds.add(child.id());
+                    notices.add("truncate cascades to table \"" + child.name() + "\"");
+                }
+            }
+        }
+        return createCommand(tableIds.stream()
+                .<CatalogChange>map(id -> new CatalogChange.TruncateTable(id, CatalogObject.UNASSIGNED_ID))
+                .toList());
+    }
+
+    private TableDraft getDraft(int tableId) {
+        return alteredTables.computeIfAbsent(tableId, id -> new TableDraft(catalog.getTable(id)));
+    }
+
+    private Command.Ddl createCommand(List<CatalogChange> changes) {
+        return new Command.Ddl(
+                changes.isEmpty() ? null : changes.size() == 1 ? changes.getFirst() : new CatalogChange.Batch(changes),
+                notices,
+                null);
+    }
+}

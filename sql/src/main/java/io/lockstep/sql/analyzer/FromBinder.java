@@ -1,0 +1,198 @@
+package io.lockstep.sql.analyzer;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.syntax.FromItem;
+import io.lockstep.sql.syntax.RelationName;
+import io.lockstep.sql.syntax.TableAlias;
+import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.system.SystemCatalog;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a FROM clause. */
+final class FromBinder {
+    /** A plan and the names of its columns. */
+    record Source(Plan plan, List<Scope.Field> fields) {}
+
+    private static final Source NO_SOURCE = new Source(Plans.SINGLE_ROW, List.of());
+
+    private final Analysis analysis;
+    private final Scope scope;
+    private final Set<String> qualifiers = new HashSet<>();
+
+    FromBinder(Analysis analysis, Scope scope) {
+        this.analysis = analysis;
+        this.scope = scope;
+    }
+
+    /** Returns the table that {@code item} reads directly under the name {@code qualifier}, or null. */
+    static @Nullable Table findBaseTable(
+            Analysis analysis, Scope scope, @Nullable FromItem item, @Nullable String qualifier) {
+        if (item instanceof FromItem.Joined join) {
+            Table table = findBaseTable(analysis, scope, join.left(), qualifier);
+            return table != null ? table : findBaseTable(analysis, scope, join.right(), qualifier);
+        }
+        return item instanceof FromItem.Named(RelationName name, TableAlias alias)
+                        && (alias == null ? name.name() : alias.name()).equals(qualifier)
+                        && findCommonTable(scope, name) == null
+                        && analysis.getRelations().findRelation(name) instanceof Table table
+                ? table
+                : null;
+    }
+
+    private static @Nullable CommonTable findCommonTable(Scope scope, RelationName name) {
+        return name.schema() == null ? scope.commonTables().get(name.name()) : null;
+    }
+
+    Source bind(@Nullable FromItem item) {
+        return item == null
+                ? NO_SOURCE
+                : analysis.descend(() -> switch (item) {
+                    case FromItem.Named named -> {
+                        CommonTable commonTable = findCommonTable(scope, named.name());
+                        yield createSource(
+                                commonTable != null
+                                        ? commonTable.addReference(analysis, scope)
+                                        : analysis.getRelations().scanRelation(named.name()),
+                                named.alias(),
+                                named.name().name());
+                    }
+                    case FromItem.Derived derived ->
+                        createSource(new QueryBinder(analysis, scope).bind(derived.query()), derived.alias(), null);
+                    case FromItem.TableFunction function -> bindFunction(NO_SOURCE, function);
+                    case FromItem.Joined join -> bindJoin(join);
+                });
+    }
+
+    private Source createSource(BoundQuery query, @Nullable TableAlias alias, @Nullable String defaultQualifier) {
+        String qualifier = alias == null ? defaultQualifier : alias.name();
+        if (qualifier != null && !qualifiers.add(qualifier)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_ALIAS, "table name \"" + qualifier + "\" specified more than once");
+        }
+        return new Source(
+                query.plan(),
+                Scope.createFields(
+                        qualifier,
+                        query.withColumnNames(alias == null ? List.of() : alias.columnNames())
+                                .columns(),
+                        0));
+    }
+
+    /** Joins each row of {@code input}, whose columns the arguments may read, with the function's rows. */
+    private Source bindFunction(Source input, FromItem.TableFunction function) {
+        Term.Call call = function.call();
+        RelationName recordSet = new RelationName("pg_catalog", call.name() + "()", 0);
+        if (input.fields().isEmpty()
+                && call.arguments().isEmpty()
+                && !function.hasOrdinality()
+                && SystemCatalog.findColumns(recordSet.toString()) != null) {
+            return createSource(analysis.getRelations().scanRelation(recordSet), function.alias(), call.name());
+        }
+        Expression value = new TermBinder(analysis, scope.withFields(input.fields()), "functions in FROM")
+                .getCalls()
+                .bindPlainCall(call);
+        Expression array = SetReturningFunctions.contains(call.name())
+                ? value
+                : analysis.getFactory().createArray(List.of(value));
+        String name = function.alias() == null
+                ? call.getUnqualifiedName()
+                : function.alias().name();
+        ResultColumn element = ResultColumn.of(name, array.type().elementType());
+        List<ResultColumn> columns = function.hasOrdinality()
+                ? List.of(element, ResultColumn.of("ordinality", SqlType.BIGINT))
+                : List.of(element);
+        Source rows =
+                createSource(new BoundQuery(new Plan.Unnest(input.plan(), array), columns), function.alias(), name);
+        return new Source(rows.plan(), concat(input.fields(), placeAfter(rows, input)));
+    }
+
+    private Source bindJoin(FromItem.Joined join) {
+        Source left = bind(join.left());
+        if (join.right() instanceof FromItem.TableFunction function
+                && join.type() == FromItem.JoinType.INNER
+                && !join.isNatural()
+                && join.usingColumns().isEmpty()) {
+            Source product = bindFunction(left, function);
+            return new Source(new Plan.Filter(product.plan(), bindCondition(join, product.fields())), product.fields());
+        }
+        Source right = bind(join.right());
+        boolean isSwapped = join.type() == FromItem.JoinType.RIGHT;
+        List<Scope.Field> leftFields = new ArrayList<>(isSwapped ? placeAfter(left, right) : left.fields());
+        List<Scope.Field> rightFields = new ArrayList<>(isSwapped ? right.fields() : placeAfter(right, left));
+        List<Expression> conjuncts = Lists.newArrayList(bindCondition(join, concat(leftFields, rightFields)));
+        List<Scope.Field> mergedFields = new ArrayList<>();
+        for (String name : getUsingColumns(join, leftFields, rightFields)) {
+            List<Expression> pair = List.of(hideColumn(leftFields, name), hideColumn(rightFields, name));
+            List<Expression> unified = analysis.getFactory().unify(pair, "JOIN/USING");
+            conjuncts.add(analysis.getFactory().createOperator("=", pair.getFirst(), pair.getLast()));
+            Expression merged = join.type() == FromItem.JoinType.FULL
+                    ? analysis.getFactory().createCoalesce(unified)
+                    : isSwapped ? unified.getLast() : unified.getFirst();
+            mergedFields.add(new Scope.Field(null, ResultColumn.of(name, merged.type()), merged, false));
+        }
+        Plan.JoinKind kind = switch (join.type()) {
+            case INNER -> Plan.JoinKind.INNER;
+            case LEFT, RIGHT -> Plan.JoinKind.LEFT;
+            case FULL -> Plan.JoinKind.FULL;
+        };
+        Plan plan = new Plan.Join(
+                kind,
+                (isSwapped ? right : left).plan(),
+                (isSwapped ? left : right).plan(),
+                List.of(),
+                List.of(),
+                Expressions.combineConjuncts(conjuncts));
+        return new Source(plan, concat(mergedFields, concat(leftFields, rightFields)));
+    }
+
+    private Expression bindCondition(FromItem.Joined join, List<Scope.Field> fields) {
+        return new TermBinder(analysis, scope.withFields(fields), "JOIN conditions").bindCondition(join.condition());
+    }
+
+    private static List<String> getUsingColumns(
+            FromItem.Joined join, List<Scope.Field> leftFields, List<Scope.Field> rightFields) {
+        RelationResolver.checkDistinctColumns(join.usingColumns());
+        return join.isNatural()
+                ? getVisibleNames(leftFields).stream()
+                        .filter(getVisibleNames(rightFields)::contains)
+                        .toList()
+                : join.usingColumns();
+    }
+
+    private static List<String> getVisibleNames(List<Scope.Field> fields) {
+        return fields.stream()
+                .filter(field -> !field.needsQualifier())
+                .map(field -> field.column().name())
+                .toList();
+    }
+
+    /** Makes the column {@code name} of {@code fields} visible only with its qualifier, and returns its value. */
+    private static Expression hideColumn(List<Scope.Field> fields, String name) {
+        Scope.Field field = Scope.EMPTY.withFields(fields).resolveColumn(new Term.ColumnName(null, name, 0));
+        fields.set(fields.indexOf(field), new Scope.Field(field.qualifier(), field.column(), field.value(), true));
+        return field.value();
+    }
+
+    private static List<Scope.Field> placeAfter(Source source, Source predecessor) {
+        int offset = predecessor.plan().types().size();
+        return source.fields().stream().map(field -> field.shiftColumns(offset)).toList();
+    }
+
+    private static List<Scope.Field> concat(List<Scope.Field> first, List<Scope.Field> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

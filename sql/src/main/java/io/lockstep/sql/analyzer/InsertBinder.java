@@ -1,0 +1,191 @@
+package io.lockstep.sql.analyzer;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Optimizer;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.sql.plan.WritePlan.OnConflict;
+import io.lockstep.sql.syntax.QuerySyntax;
+import io.lockstep.sql.syntax.Statement;
+import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds INSERT and COPY FROM to a plan that inserts one row. */
+final class InsertBinder {
+    private final Analysis analysis;
+    private final WriteTarget target;
+    private final Table table;
+
+    InsertBinder(Analysis analysis, Statement.Target syntax) {
+        this.analysis = analysis;
+        target = new WriteTarget(analysis, syntax);
+        table = target.getTable();
+    }
+
+    BoundCommand bind(Statement.Insert insert) {
+        List<Integer> columns = resolveColumns(insert.columns());
+        Plan source = insert.source() instanceof QuerySyntax.ValuesList values
+                ? bindValues(insert, values.rows(), columns)
+                : bindQuery(insert, columns);
+        OnConflict onConflict = insert.onConflict() == null ? null : bindOnConflict(insert.onConflict());
+        SelectList returning = target.bindReturning();
+        int parameterCount = analysis.getParameterTypes().size();
+        if (source instanceof Plan.Values values && values.rows().size() == 1) {
+            return WriteTarget.createCommand(
+                    createWrite(
+                            expandRow(columns, values.rows().getFirst()),
+                            onConflict,
+                            returning.values(),
+                            null,
+                            parameterCount),
+                    returning);
+        }
+        List<Expression> row = expandRow(columns, createParameters(source.types(), parameterCount));
+        return WriteTarget.createCommand(
+                createWrite(
+                        row,
+                        onConflict,
+                        returning.values(),
+                        source,
+                        parameterCount + source.types().size()),
+                returning);
+    }
+
+    Command bindCopy(Statement.CopyFrom copy) {
+        List<Integer> columns = resolveColumns(copy.columns());
+        List<ResultColumn> fields = columns.stream()
+                .map(table.columns()::get)
+                .map(column -> ResultColumn.of(column.name(), column.type()))
+                .toList();
+        List<Expression> row = expandRow(columns, createParameters(Lists.transform(fields, ResultColumn::type), 0));
+        return new Command.CopyFrom(createWrite(row, null, List.of(), null, columns.size()), fields, copy.options());
+    }
+
+    private List<Integer> resolveColumns(List<String> names) {
+        return names.isEmpty() ? table.getVisibleColumns() : RelationResolver.getColumns(table, names);
+    }
+
+    private Plan bindValues(Statement.Insert insert, List<List<Term>> rows, List<Integer> columns) {
+        int width = QueryBinder.getRowWidth(rows);
+        checkWidth(insert, width, columns);
+        TermBinder terms = new TermBinder(analysis, Scope.EMPTY, "VALUES");
+        List<List<Expression>> boundRows = rows.stream()
+                .map(row -> IntStream.range(0, width)
+                        .mapToObj(
+                                i -> target.bindValue(columns.get(i), row.get(i), terms, insert.overridesSystemValue()))
+                        .toList())
+                .toList();
+        return new Plan.Values(boundRows, new Plan.TableScan(table, columns.subList(0, width)).types());
+    }
+
+    private Plan bindQuery(Statement.Insert insert, List<Integer> columns) {
+        BoundQuery query = new QueryBinder(analysis, Scope.EMPTY)
+                .bind(
+                        insert.source(),
+                        index -> index < columns.size()
+                                ? table.columns().get(columns.get(index)).type().withoutTypmod()
+                                : SqlType.TEXT);
+        checkWidth(insert, query.columns().size(), columns);
+        return Optimizer.optimize(query.mapOutputs((output, index) ->
+                        target.assignValue(columns.get(index), output, insert.overridesSystemValue()))
+                .plan());
+    }
+
+    private static void checkWidth(Statement.Insert insert, int width, List<Integer> columns) {
+        if (width > columns.size()
+                || (width < columns.size() && !insert.columns().isEmpty())) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "INSERT has %d expressions for %d target columns".formatted(width, columns.size()));
+        }
+    }
+
+    private static List<Expression> createParameters(List<SqlType> types, int firstIndex) {
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(i -> new Expression.Parameter(firstIndex + i, types.get(i)))
+                .toList();
+    }
+
+    /** Returns a value for every table ordinal, given the {@code values} of the leading {@code columns}. */
+    private List<Expression> expandRow(List<Integer> columns, List<Expression> values) {
+        List<Expression> row = new ArrayList<>(
+                Lists.transform(Plans.getOrdinals(table.columns().size()), target::getDefault));
+        for (int i = 0; i < values.size(); i++) {
+            row.set(columns.get(i), values.get(i));
+        }
+        return row;
+    }
+
+    private Command.Write createWrite(
+            List<Expression> row,
+            @Nullable OnConflict onConflict,
+            List<Expression> returning,
+            @Nullable Plan source,
+            int parameterCount) {
+        ParameterHoister hoister = new ParameterHoister(parameterCount, true);
+        Expression shardKey = hoister.hoistShardKey(row.get(table.getShardKeyColumn()));
+        row.set(table.getShardKeyColumn(), shardKey);
+        WritePlan plan = new WritePlan.Insert(
+                table.id(),
+                shardKey,
+                hoister.hoistAll(row),
+                onConflict == null
+                        ? null
+                        : new OnConflict(
+                                onConflict.arbiterId(),
+                                hoister.hoistAssignments(onConflict.assignments()),
+                                hoister.hoist(onConflict.condition())),
+                hoister.hoistAll(returning));
+        return new Command.Write(plan, source, hoister.getHoistedExpressions());
+    }
+
+    private OnConflict bindOnConflict(Statement.OnConflict syntax) {
+        int arbiterId = findArbiter(syntax);
+        if (arbiterId == OnConflict.ANY_CONSTRAINT && !syntax.assignments().isEmpty()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+        }
+        List<Scope.Field> fields = new ArrayList<>(target.createScope().fields());
+        fields.addAll(target.createFields("excluded", table.columns().size()));
+        TermBinder terms = new TermBinder(analysis, Scope.EMPTY.withFields(fields), "ON CONFLICT");
+        return new OnConflict(
+                arbiterId, target.bindAssignments(syntax.assignments(), terms), terms.bindCondition(syntax.where()));
+    }
+
+    private int findArbiter(Statement.OnConflict syntax) {
+        if (syntax.constraint() == null && syntax.columns().isEmpty()) {
+            return OnConflict.ANY_CONSTRAINT;
+        }
+        Set<Integer> columns = ImmutableSet.copyOf(RelationResolver.getColumns(table, syntax.columns()));
+        if (table.primaryKeyName().equals(syntax.constraint())
+                || columns.equals(ImmutableSet.copyOf(table.primaryKey()))) {
+            return OnConflict.PRIMARY_KEY;
+        }
+        for (Index index : table.localIndexes()) {
+            if (index.isUnique()
+                    && (index.name().equals(syntax.constraint())
+                            || columns.equals(ImmutableSet.copyOf(index.getColumns())))) {
+                return index.id();
+            }
+        }
+        throw syntax.constraint() != null
+                ? TableConstraints.createMissingConstraintError(table, syntax.constraint())
+                : new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "there is no unique constraint matching the ON CONFLICT specification");
+    }
+}

@@ -1,0 +1,129 @@
+package io.lockstep.sql.analyzer;
+
+import com.google.common.collect.ImmutableMap;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.syntax.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that an expression or FROM item can use.
+ *
+ * @param correlation the link to the enclosing query, inside a subquery expression
+ */
+record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, CommonTable> commonTables) {
+    static final Scope EMPTY = new Scope(List.of(), null, ImmutableMap.of());
+
+    /**
+     * A named value over the input row.
+     *
+     * @param needsQualifier whether USING has replaced the column for unqualified names and {@code *}
+     */
+    record Field(@Nullable String qualifier, ResultColumn column, Expression value, boolean needsQualifier) {
+        boolean isVisibleAs(@Nullable String requestedQualifier) {
+            return requestedQualifier == null ? !needsQualifier : requestedQualifier.equals(qualifier);
+        }
+
+        Field shiftColumns(int offset) {
+            return new Field(
+                    qualifier, column, Expressions.remapColumns(value, index -> index + offset), needsQualifier);
+        }
+    }
+
+    /** Collects the values of the enclosing scope that a subquery reads. */
+    static final class Correlation {
+        final Scope enclosingScope;
+        final List<Expression> arguments = new ArrayList<>();
+
+        Correlation(Scope enclosingScope) {
+            this.enclosingScope = enclosingScope;
+        }
+
+        private Expression capture(Expression value) {
+            if (!arguments.contains(value)) {
+                arguments.add(value);
+            }
+            return new Expression.OuterReference(arguments.indexOf(value), value.type());
+        }
+    }
+
+    /** Returns the fields of a relation whose first column is the input row's column {@code offset}. */
+    static List<Field> createFields(@Nullable String qualifier, List<ResultColumn> columns, int offset) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(i -> new Field(
+                        qualifier,
+                        columns.get(i),
+                        new Expression.Column(offset + i, columns.get(i).type()),
+                        false))
+                .toList();
+    }
+
+    Scope withFields(List<Field> newFields) {
+        return new Scope(newFields, correlation, commonTables);
+    }
+
+    Scope withCommonTable(String name, CommonTable table) {
+        return new Scope(
+                fields,
+                correlation,
+                ImmutableMap.<String, CommonTable>builder()
+                        .putAll(commonTables)
+                        .put(name, table)
+                        .buildKeepingLast());
+    }
+
+    Field resolveColumn(Term.ColumnName name) {
+        Field field = findLocalColumn(name);
+        if (field != null) {
+            return field;
+        }
+        boolean hasRelation = name.qualifier() != null
+                && fields.stream().anyMatch(candidate -> candidate.isVisibleAs(name.qualifier()));
+        if (correlation != null && !hasRelation) {
+            Field outer = correlation.enclosingScope.resolveColumn(name);
+            return new Field(outer.qualifier(), outer.column(), correlation.capture(outer.value()), false);
+        }
+        SqlException error = name.qualifier() == null
+                ? new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name.name() + "\" does not exist")
+                : hasRelation
+                        ? new SqlException(
+                                SqlState.UNDEFINED_COLUMN,
+                                "column " + name.qualifier() + "." + name.name() + " does not exist")
+                        : createMissingRelationError(name.qualifier());
+        throw error.withPosition(name.position());
+    }
+
+    @Nullable
+    Field findLocalColumn(Term.ColumnName name) {
+        List<Field> matches = fields.stream()
+                .filter(field -> field.column().name().equals(name.name()) && field.isVisibleAs(name.qualifier()))
+                .toList();
+        if (matches.size() > 1) {
+            throw new SqlException(SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name.name() + "\" is ambiguous")
+                    .withPosition(name.position());
+        }
+        return matches.isEmpty() ? null : matches.getFirst();
+    }
+
+    List<Field> expandStar(@Nullable String qualifier) {
+        List<Field> matches =
+                fields.stream().filter(field -> field.isVisibleAs(qualifier)).toList();
+        if (matches.isEmpty()) {
+            throw qualifier == null
+                    ? new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+                    : createMissingRelationError(qualifier);
+        }
+        return matches;
+    }
+
+    private static SqlException createMissingRelationError(String qualifier) {
+        return new SqlException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + qualifier + "\"");
+    }
+}

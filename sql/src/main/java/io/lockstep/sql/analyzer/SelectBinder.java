@@ -1,0 +1,193 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.ComparisonOperator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.syntax.QuerySyntax;
+import io.lockstep.sql.syntax.SortItem;
+import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Binds the clauses of one SELECT that follow FROM, and its ORDER BY. */
+final class SelectBinder {
+    private final Analysis analysis;
+    private final QuerySyntax.Select select;
+    private final Scope scope;
+    private final DerivedColumns derivedColumns;
+    private final TermBinder terms;
+    private final SelectList selectList;
+
+    /** The select list, followed by the further expressions of ORDER BY and DISTINCT ON. */
+    private final List<Expression> outputs;
+
+    /** {@code scope} names the columns of {@code input}, the plan of the FROM clause. */
+    SelectBinder(
+            Analysis analysis, QuerySyntax.Select select, Plan input, Scope scope, IntFunction<SqlType> unknownTypes) {
+        this.analysis = analysis;
+        this.select = select;
+        this.scope = scope;
+        Expression where = new TermBinder(analysis, scope, "WHERE").bindCondition(select.where());
+        derivedColumns = new DerivedColumns(Plans.addFilter(input, Expressions.splitConjuncts(where)));
+        terms = new TermBinder(analysis, scope, "SELECT", derivedColumns);
+        selectList = SelectList.bind(select.items(), scope, terms, unknownTypes);
+        outputs = new ArrayList<>(selectList.values());
+    }
+
+    BoundQuery bind(List<SortItem> orderBy) {
+        int visibleCount = outputs.size();
+        List<SortKey> order = orderBy.stream()
+                .map(item -> item.toSortKey(getOutputIndex(item.term(), "ORDER BY")))
+                .toList();
+        List<Integer> distinctColumns = select.distinctOn().stream()
+                .map(term -> getOutputIndex(term, "DISTINCT ON"))
+                .distinct()
+                .toList();
+        Expression having = terms.bindCondition(select.having());
+        if (!select.groupBy().isEmpty() || select.having() != null || derivedColumns.hasAggregates()) {
+            derivedColumns.group(bindGroupKeys(having), having);
+        }
+        Plan plan = derivedColumns.project(outputs);
+        if (!distinctColumns.isEmpty()) {
+            plan = keepFirstRows(plan, distinctColumns, order);
+        } else if (select.isDistinct()) {
+            if (outputs.size() > visibleCount) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            }
+            plan = new Plan.Distinct(plan);
+        }
+        if (!order.isEmpty()) {
+            plan = new Plan.Sort(plan, order);
+        }
+        if (plan.types().size() > visibleCount) {
+            plan = new Plan.Project(plan, Plans.getColumnReferences(plan).subList(0, visibleCount));
+        }
+        return new BoundQuery(plan, selectList.columns());
+    }
+
+    private static Plan keepFirstRows(Plan input, List<Integer> distinctColumns, List<SortKey> order) {
+        if (!order.stream()
+                .map(SortKey::column)
+                .distinct()
+                .limit(distinctColumns.size())
+                .allMatch(distinctColumns::contains)) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
+        Plan numbered = new Plan.Window(input, Plan.RankFunction.ROW_NUMBER, distinctColumns, order);
+        return new Plan.Filter(
+                numbered,
+                new Expression.Comparison(
+                        ComparisonOperator.EQUAL,
+                        Plans.getColumnReferences(numbered).getLast(),
+                        new Expression.Literal(1L, SqlType.BIGINT)));
+    }
+
+    private int getOutputIndex(Term term, String clause) {
+        int index = findSelectedIndex(term, clause);
+        if (index >= 0) {
+            return outputs.indexOf(outputs.get(index));
+        }
+        Expression value = terms.bindStandalone(term);
+        if (!outputs.contains(value)) {
+            outputs.add(value);
+        }
+        return outputs.indexOf(value);
+    }
+
+    /** Returns the index of the select item that {@code term} names by position or output name, or -1. */
+    private int findSelectedIndex(Term term, String clause) {
+        int count = selectList.values().size();
+        if (term instanceof Term.Constant(Expression.Literal literal)) {
+            if (!(literal.value() instanceof Long position)) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
+            }
+            if (position < 1 || position > count) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE, clause + " position " + position + " is not in select list");
+            }
+            return position.intValue() - 1;
+        }
+        if (!(term instanceof Term.ColumnName name) || name.qualifier() != null) {
+            return -1;
+        }
+        List<Integer> matches = IntStream.range(0, count)
+                .filter(i -> selectList.columns().get(i).name().equals(name.name()))
+                .boxed()
+                .toList();
+        if (matches.stream().map(outputs::get).distinct().count() > 1) {
+            throw new SqlException(SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name.name() + "\" is ambiguous");
+        }
+        return matches.isEmpty() ? -1 : matches.getFirst();
+    }
+
+    private List<Expression> bindGroupKeys(Expression having) {
+        Set<Expression> keys = new LinkedHashSet<>();
+        for (Term term : select.groupBy()) {
+            (term instanceof Term.RowValue row ? row.fields() : List.of(term))
+                    .forEach(key -> keys.add(bindGroupKey(key)));
+        }
+        Stream.of(outputs, List.of(having), derivedColumns.getOperandsAfterGrouping())
+                .flatMap(List::stream)
+                .forEach(expression -> addDependentKeys(expression, keys));
+        return List.copyOf(keys);
+    }
+
+    private Expression bindGroupKey(Term term) {
+        // Unlike in ORDER BY, an input column's name wins over an output name.
+        int index = term instanceof Term.ColumnName name && scope.findLocalColumn(name) != null
+                ? -1
+                : findSelectedIndex(term, "GROUP BY");
+        Expression key = index < 0 ? terms.bindStandalone(term) : outputs.get(index);
+        if (derivedColumns.isDerived(key)) {
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR,
+                    "aggregate, window and set-returning functions are not allowed in GROUP BY");
+        }
+        return key;
+    }
+
+    /** Adds the ungrouped columns of {@code expression} to {@code keys}; their table's primary key must be grouped. */
+    private void addDependentKeys(Expression expression, Set<Expression> keys) {
+        if (keys.contains(expression)) {
+            return;
+        }
+        if (!(expression instanceof Expression.Column) || derivedColumns.isDerived(expression)) {
+            Expressions.getChildren(expression).forEach(child -> addDependentKeys(child, keys));
+            return;
+        }
+        Scope.Field field = scope.fields().reversed().stream()
+                .filter(candidate -> candidate.value().equals(expression))
+                .findFirst()
+                .orElseThrow();
+        Table table = FromBinder.findBaseTable(analysis, scope, select.from(), field.qualifier());
+        if (table == null
+                || !table.hasPrimaryKey()
+                || !scope.expandStar(field.qualifier()).stream()
+                        .filter(sibling ->
+                                table.primaryKey().contains(sibling.column().attributeNumber() - 1))
+                        .allMatch(keyField -> keys.contains(keyField.value()))) {
+            String name = (field.qualifier() == null ? "" : field.qualifier() + ".")
+                    + field.column().name();
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR,
+                    "column \"" + name + "\" must appear in the GROUP BY clause or be used in an aggregate function");
+        }
+        keys.add(expression);
+    }
+}

@@ -1,0 +1,228 @@
+package io.lockstep.sql.analyzer;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.RelationKind;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.parser.SqlParser;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.syntax.TableAction;
+import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the actions of CREATE TABLE and ALTER TABLE. */
+final class TableBinder {
+    private static final int MAX_COLUMN_COUNT = 1600;
+
+    private final Analysis analysis;
+    private final TableDraft draft;
+    private final TableConstraints constraints;
+    private final List<String> notices = new ArrayList<>();
+    private final List<CatalogChange> cascadedDrops = new ArrayList<>();
+
+    /** A constraint may name a column or rely on a primary key that is declared after it. */
+    private final List<Runnable> deferredConstraints = new ArrayList<>();
+
+    TableBinder(Analysis analysis, Table table) {
+        this.analysis = analysis;
+        draft = new TableDraft(table);
+        constraints = new TableConstraints(analysis, draft);
+    }
+
+    Command.Ddl bind(List<TableAction> actions) {
+        actions.forEach(this::applyAction);
+        deferredConstraints.forEach(Runnable::run);
+        constraints.checkLocality();
+        return draft.toCommand(cascadedDrops.stream().distinct().toList(), notices);
+    }
+
+    private void applyAction(TableAction action) {
+        switch (action) {
+            case TableAction.AddColumn add -> addColumn(add);
+            case TableAction.DropColumn drop -> dropColumn(drop);
+            case TableAction.RenameColumn rename ->
+                draft.updateColumn(
+                        draft.getColumn(rename.column()),
+                        column -> column.withName(requireUnusedName(rename.newName())));
+            case TableAction.SetType set -> widenType(draft.getColumn(set.column()), set.type());
+            case TableAction.SetNotNull set ->
+                deferredConstraints.add(() -> constraints.setNotNull(draft.getColumn(set.column()), set.isNotNull()));
+            case TableAction.SetDefault set ->
+                draft.updateColumn(
+                        draft.getColumn(set.column()),
+                        column -> column.withDefault(bindDefault(set.value(), column), TableColumn.Identity.NONE));
+            case TableAction.AddIdentity add -> addIdentity(add);
+            case TableAction.AddPrimaryKey add -> deferredConstraints.addFirst(() -> constraints.addPrimaryKey(add));
+            case TableAction.AddUnique add -> deferredConstraints.add(() -> constraints.addUnique(add));
+            case TableAction.AddCheck add -> deferredConstraints.add(() -> constraints.addCheck(add));
+            case TableAction.AddForeignKey add -> deferredConstraints.add(() -> constraints.addForeignKey(add));
+            case TableAction.DropConstraint drop -> {
+                if (!constraints.dropConstraint(drop.name())) {
+                    skipOrThrow(
+                            drop.ifExists(),
+                            TableConstraints.createMissingConstraintError(draft.toTable(), drop.name()));
+                }
+            }
+        }
+    }
+
+    private void addColumn(TableAction.AddColumn add) {
+        if (add.ifNotExists() && draft.toTable().findColumn(add.column()) >= 0) {
+            notices.add("column \"" + add.column() + "\" already exists, skipping");
+            return;
+        }
+        if (draft.columns.size() == MAX_COLUMN_COUNT) {
+            throw new SqlException(
+                    SqlState.TOO_MANY_COLUMNS,
+                    "tables can have at most " + MAX_COLUMN_COUNT + " columns, including dropped ones");
+        }
+        draft.columns.add(TableColumn.of(requireUnusedName(add.column()), requireStorable(add.type()), false));
+        add.constraints().forEach(this::applyAction);
+        TableColumn column = draft.columns.getLast();
+        Expression defaultValue = column.defaultValue();
+        if (column.identity() != TableColumn.Identity.NONE
+                || (defaultValue != null && Expressions.isVolatile(defaultValue))) {
+            draft.addRowCheck(
+                    UnaryOperator.identity(),
+                    SqlException.unsupported("adding a column with a volatile default to a table with rows")
+                            .withHint("Add the column, then set its default and update the rows.")
+                            .error());
+        } else if (defaultValue != null && draft.mayHaveRows()) {
+            Object missingValue =
+                    ExpressionCompiler.compile(defaultValue).evaluate(new Object[0], analysis.getSession());
+            draft.updateColumn(draft.columns.size() - 1, added -> added.withMissingValue(missingValue));
+        }
+    }
+
+    static SqlType requireStorable(SqlType type) {
+        SqlType element = type.elementType();
+        if (element.isUnknown()
+                || element.is(TypeKind.VOID)
+                || (element.isObjectIdentifier() && !element.is(TypeKind.OID))) {
+            throw SqlException.unsupported("a column of type " + type);
+        }
+        return type;
+    }
+
+    private void dropColumn(TableAction.DropColumn drop) {
+        if (drop.ifExists() && draft.toTable().findColumn(drop.column()) < 0) {
+            notices.add("column \"" + drop.column() + "\" does not exist, skipping");
+            return;
+        }
+        int ordinal = draft.getColumn(drop.column());
+        if (draft.primaryKey.contains(ordinal)) {
+            throw SqlException.unsupported("dropping a column of the primary key");
+        }
+        if (drop.isCascade()) {
+            for (View view : findViewsOfColumn(ordinal)) {
+                cascadedDrops.add(new CatalogChange.Drop(view.id()));
+                notices.add("drop cascades to materialized view " + view.name());
+            }
+        }
+        draft.updateColumn(ordinal, TableColumn::markDropped);
+        draft.checks.removeIf(
+                check -> Expressions.getReferencedColumns(check.condition()).get(ordinal));
+        draft.foreignKeys.removeIf(key -> key.columns().contains(ordinal));
+        draft.localIndexes.removeIf(index -> index.getColumns().contains(ordinal));
+    }
+
+    /** Changes a type in the cases that leave every stored value valid as it is. */
+    private void widenType(int ordinal, SqlType type) {
+        SqlType current = draft.columns.get(ordinal).type();
+        boolean isWiderInteger = current.isInteger() && type.isInteger() && type.length() >= current.length();
+        boolean isLongerText =
+                Stream.of(current, type).allMatch(text -> text.is(TypeKind.TEXT) || text.is(TypeKind.VARCHAR));
+        boolean isWiderNumeric = current.is(TypeKind.NUMERIC)
+                && type.is(TypeKind.NUMERIC)
+                && (type.typmod() < 0 || type.scale() == current.scale());
+        boolean isLooserModifier = type.typmod() < 0 || (current.typmod() >= 0 && type.typmod() >= current.typmod());
+        if (!type.equals(current) && !((isWiderInteger || isLongerText || isWiderNumeric) && isLooserModifier)) {
+            throw SqlException.unsupported("changing a column's type from " + current + " to " + type)
+                    .withHint("Add a new column, fill it with UPDATE, and drop the old one.");
+        }
+
+        draft.updateColumn(ordinal, column -> column.withType(type));
+    }
+
+    private List<View> findViewsOfColumn(int ordinal) {
+        int tableId = draft.toTable().id();
+        return DropBinder.findDependentViews(
+                analysis.getCatalog(),
+                scan -> scan instanceof Plan.TableScan tableScan
+                        && tableScan.table().id() == tableId
+                        && scan.columns().contains(ordinal));
+    }
+
+    private @Nullable Expression bindDefault(@Nullable Term term, TableColumn column) {
+        if (column.identity() == TableColumn.Identity.ALWAYS || column.identity() == TableColumn.Identity.BY_DEFAULT) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column.name() + "\" is an identity column");
+        }
+        if (term == null) {
+            return null;
+        }
+        Expression value = new TermBinder(
+                        analysis,
+                        Scope.EMPTY.withFields(WriteTarget.createFields(draft.toTable(), draft.name, 0)),
+                        "DEFAULT expressions")
+                .bind(term);
+        if (Expressions.containsSubquery(value)
+                || !Expressions.getReferencedColumns(value).isEmpty()) {
+            throw SqlException.unsupported("a subquery or column reference in a DEFAULT expression");
+        }
+        // A sequence is stored by id, so that the default survives its renaming and prevents its removal.
+        return Expressions.rewrite(
+                WriteTarget.coerceToColumn(analysis, value, column),
+                node -> node instanceof Expression.Cast cast
+                                && cast.type().is(TypeKind.REGCLASS)
+                                && cast.operand() instanceof Expression.Literal(String name, SqlType _)
+                        ? new Expression.Literal(
+                                (long) analysis.getRelations()
+                                        .getRelation(SqlParser.parseRelationName(name), RelationKind.values())
+                                        .id(),
+                                SqlType.REGCLASS)
+                        : node);
+    }
+
+    private void addIdentity(TableAction.AddIdentity add) {
+        int ordinal = draft.getColumn(add.column());
+        TableColumn column = draft.columns.get(ordinal);
+        if (column.identity() != TableColumn.Identity.NONE || column.defaultValue() != null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "column \"" + column.name() + "\" already has a default or an identity");
+        }
+        draft.newSequences.add(DdlBinder.createSequence(
+                constraints.generateName(List.of(ordinal), "seq"), add.options(), column.type(), ordinal));
+        draft.columns.set(ordinal, column.withDefault(null, add.identity()));
+        deferredConstraints.add(() -> constraints.setNotNull(ordinal, true));
+    }
+
+    private String requireUnusedName(String columnName) {
+        if (draft.toTable().findColumn(columnName) >= 0) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_COLUMN,
+                    "column \"%s\" of relation \"%s\" already exists".formatted(columnName, draft.name));
+        }
+        return columnName;
+    }
+
+    private void skipOrThrow(boolean isSkippable, SqlException error) {
+        if (!isSkippable) {
+            throw error;
+        }
+        notices.add(error.error().message() + ", skipping");
+    }
+}

@@ -1,0 +1,250 @@
+package io.lockstep.sql.analyzer;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.CheckConstraint;
+import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.expression.ComparisonOperator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.AggregateFunction;
+import io.lockstep.sql.function.CastRules;
+import io.lockstep.sql.plan.AggregateCall;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.syntax.TableAction;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds constraints and local indexes to a {@link TableDraft}, and removes them. */
+final class TableConstraints {
+    private final Analysis analysis;
+    private final TableDraft draft;
+
+    TableConstraints(Analysis analysis, TableDraft draft) {
+        this.analysis = analysis;
+        this.draft = draft;
+    }
+
+    void setNotNull(int ordinal, boolean isNotNull) {
+        TableColumn column = draft.columns.get(ordinal);
+        if (!isNotNull && (draft.primaryKey.contains(ordinal) || column.identity() != TableColumn.Identity.NONE)) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "column \"" + column.name() + "\" is in a primary key or is an identity column");
+        }
+        if (isNotNull && !column.isNotNull()) {
+            draft.addRowCheck(
+                    rows -> new Plan.Filter(rows, new Expression.IsNull(new Expression.Column(ordinal, column.type()))),
+                    new SqlError(
+                            SqlState.NOT_NULL_VIOLATION,
+                            "column \"%s\" of relation \"%s\" contains null values"
+                                    .formatted(column.name(), draft.name)));
+        }
+        draft.columns.set(ordinal, column.withNotNull(isNotNull));
+    }
+
+    void addPrimaryKey(TableAction.AddPrimaryKey add) {
+        if (!draft.primaryKey.isEmpty()) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"" + draft.name + "\" are not allowed");
+        }
+        draft.primaryKeyName = chooseName(add.name(), List.of(), "pkey");
+        draft.primaryKey = RelationResolver.getColumns(draft.toTable(), add.columns());
+        draft.primaryKey.forEach(ordinal -> setNotNull(ordinal, true));
+    }
+
+    void addUnique(TableAction.AddUnique add) {
+        List<Integer> columns = RelationResolver.getColumns(draft.toTable(), add.columns());
+        if (add.name() != null || !columns.equals(draft.primaryKey)) {
+            addLocalIndex(new Index(
+                    CatalogObject.UNASSIGNED_ID,
+                    chooseName(add.name(), columns, "key"),
+                    draft.toTable().id(),
+                    columns.stream().map(SortKey::ascending).toList(),
+                    true,
+                    true));
+        }
+    }
+
+    void addLocalIndex(Index index) {
+        draft.localIndexes.add(index);
+        if (index.isUnique()) {
+            draft.addRowCheck(
+                    rows -> findDuplicates(selectNonNull(rows, index.getColumns())),
+                    new SqlError(
+                                    SqlState.UNIQUE_VIOLATION,
+                                    "could not create unique index \"" + index.name()
+                                            + "\": the table has duplicate keys")
+                            .withConstraint(index.name()));
+        }
+    }
+
+    void addCheck(TableAction.AddCheck add) {
+        Scope scope = Scope.EMPTY.withFields(WriteTarget.createFields(draft.toTable(), draft.name, 0));
+        Expression condition = new TermBinder(analysis, scope, "check constraints").bindCondition(add.condition());
+        if (Expressions.containsSubquery(condition) || !Expressions.isDeterministic(condition)) {
+            throw SqlException.unsupported("a subquery or a function that is not immutable in a check constraint");
+        }
+        List<Integer> columns =
+                Expressions.getReferencedColumns(condition).stream().boxed().toList();
+        String name = chooseName(add.name(), columns.size() == 1 ? columns : List.of(), "check");
+        draft.checks.add(new CheckConstraint(name, condition));
+        draft.addRowCheck(
+                rows -> new Plan.Filter(rows, new Expression.Not(condition)),
+                new SqlError(
+                                SqlState.CHECK_VIOLATION,
+                                "check constraint \"%s\" of relation \"%s\" is violated by some row"
+                                        .formatted(name, draft.name))
+                        .withConstraint(name));
+    }
+
+    void addForeignKey(TableAction.AddForeignKey add) {
+        Table child = draft.toTable();
+        boolean isNewSelfReference = !draft.mayHaveRows()
+                && RelationResolver.getNewName(add.parent()).equals(draft.name);
+        Table parent = isNewSelfReference ? child : analysis.getRelations().getTable(add.parent());
+        List<Integer> childColumns = RelationResolver.getColumns(child, add.columns());
+        List<Integer> parentColumns = add.parentColumns().isEmpty()
+                ? parent.primaryKey()
+                : RelationResolver.getColumns(parent, add.parentColumns());
+        if (!parent.hasPrimaryKey()
+                || childColumns.size() != parentColumns.size()
+                || !ImmutableSet.copyOf(parentColumns).equals(ImmutableSet.copyOf(parent.primaryKey()))) {
+            throw new SqlException(
+                    SqlState.INVALID_FOREIGN_KEY,
+                    "the columns of a foreign key must match the primary key of the referenced table \"" + parent.name()
+                            + "\"");
+        }
+        String name = chooseName(add.name(), childColumns, "fkey");
+        List<Integer> columns = parent.primaryKey().stream()
+                .map(column -> childColumns.get(parentColumns.indexOf(column)))
+                .toList();
+        Plan parentKeys = new Plan.TableScan(parent, parent.primaryKey());
+        for (int i = 0; i < columns.size(); i++) {
+            SqlType childType = child.columns().get(columns.get(i)).type().withoutTypmod();
+            SqlType parentType = parentKeys.types().get(i).withoutTypmod();
+            if (!CastRules.isIdentity(childType, parentType) && !CastRules.isIdentity(parentType, childType)) {
+                throw new SqlException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "foreign key constraint \"%s\" cannot be implemented: types %s and %s are incompatible"
+                                .formatted(name, childType, parentType));
+            }
+        }
+        draft.foreignKeys.add(new ForeignKey(name, columns, parent.id(), add.onDelete()));
+        draft.addRowCheck(
+                rows -> findOrphans(selectNonNull(rows, columns), parentKeys),
+                new SqlError(
+                                SqlState.FOREIGN_KEY_VIOLATION,
+                                "a row of table \"%s\" violates foreign key constraint \"%s\""
+                                        .formatted(draft.name, name))
+                        .withConstraint(name));
+    }
+
+    /** Returns whether the constraint existed. */
+    boolean dropConstraint(String name) {
+        if (!draft.primaryKey.isEmpty() && name.equals(draft.primaryKeyName)) {
+            throw SqlException.unsupported("dropping a primary key")
+                    .withHint("Rows are sharded and stored by it. Copy them to a new table instead.");
+        }
+        return draft.checks.removeIf(check -> check.name().equals(name))
+                || draft.foreignKeys.removeIf(key -> key.name().equals(name))
+                || draft.localIndexes.removeIf(
+                        index -> index.isConstraint() && index.name().equals(name));
+    }
+
+    /** Refuses the constraints that one shard cannot enforce alone. */
+    void checkLocality() {
+        Table table = draft.toTable();
+        if (!table.hasPrimaryKey()) {
+            return;
+        }
+        String shardKey = table.columns().get(table.getShardKeyColumn()).name();
+        for (Index index : table.localIndexes()) {
+            if (!index.getColumns().contains(table.getShardKeyColumn())) {
+                throw SqlException.unsupported(
+                                "UNIQUE without the shard key \"%s\" (in \"%s\")".formatted(shardKey, index.name()))
+                        .withHint("For a globally unique value, use a table whose primary key is that value.");
+            }
+        }
+        for (ForeignKey key : table.foreignKeys()) {
+            if (key.onDelete() == ForeignKey.DeleteAction.CASCADE && !key.isLocal(table)) {
+                throw SqlException.unsupported(
+                        "ON DELETE CASCADE on a reference that does not start with the shard key \"" + shardKey + "\"");
+            }
+        }
+    }
+
+    static SqlException createMissingConstraintError(Table table, String name) {
+        return new SqlException(
+                SqlState.UNDEFINED_OBJECT,
+                "constraint \"%s\" of relation \"%s\" does not exist".formatted(name, table.name()));
+    }
+
+    private String chooseName(@Nullable String declaredName, List<Integer> columns, String suffix) {
+        if (declaredName != null && hasConstraint(declaredName)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "constraint \"%s\" for relation \"%s\" already exists".formatted(declaredName, draft.name));
+        }
+        return declaredName != null ? declaredName : generateName(columns, suffix);
+    }
+
+    String generateName(List<Integer> columns, String suffix) {
+        return DdlBinder.generateName(
+                draft.name,
+                Lists.transform(columns, ordinal -> draft.columns.get(ordinal).name()),
+                suffix,
+                name -> hasConstraint(name) || analysis.getCatalog().findRelation(name) != null);
+    }
+
+    private boolean hasConstraint(String name) {
+        return (!draft.primaryKey.isEmpty() && name.equals(draft.primaryKeyName))
+                || draft.checks.stream().anyMatch(check -> check.name().equals(name))
+                || draft.foreignKeys.stream().anyMatch(key -> key.name().equals(name))
+                || draft.localIndexes.stream().anyMatch(index -> index.name().equals(name));
+    }
+
+    private static Plan selectNonNull(Plan rows, List<Integer> columns) {
+        List<Expression> values =
+                columns.stream().map(Plans.getColumnReferences(rows)::get).toList();
+        return new Plan.Project(
+                Plans.addFilter(
+                        rows, Lists.transform(values, value -> new Expression.Not(new Expression.IsNull(value)))),
+                values);
+    }
+
+    private static Plan findDuplicates(Plan keys) {
+        AggregateCall count = new AggregateCall(
+                AggregateFunction.COUNT, List.of(), false, Expressions.TRUE, List.of(), SqlType.BIGINT);
+        Plan counts = new Plan.Aggregate(keys, Plans.getColumnReferences(keys), List.of(count));
+        return new Plan.Filter(
+                counts,
+                new Expression.Comparison(
+                        ComparisonOperator.GREATER,
+                        Plans.getColumnReferences(counts).getLast(),
+                        new Expression.Literal(1L, SqlType.BIGINT)));
+    }
+
+    private static Plan findOrphans(Plan childKeys, Plan parentKeys) {
+        Plan joined = new Plan.Join(
+                Plan.JoinKind.LEFT,
+                childKeys,
+                parentKeys,
+                Plans.getColumnReferences(childKeys),
+                Plans.getColumnReferences(parentKeys),
+                Expressions.TRUE);
+        return new Plan.Filter(
+                joined, new Expression.IsNull(Plans.getColumnReferences(joined).getLast()));
+    }
+}

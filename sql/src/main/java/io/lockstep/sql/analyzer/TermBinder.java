@@ -1,0 +1,158 @@
+package io.lockstep.sql.analyzer;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.plan.Optimizer;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the scalar expressions of one clause. */
+final class TermBinder {
+    private final Analysis analysis;
+    private final ExpressionFactory factory;
+    private final Scope scope;
+    private final String clause;
+    private final CallBinder calls;
+
+    /** Creates a binder for a {@code clause} that allows no aggregate, window or set-returning function. */
+    TermBinder(Analysis analysis, Scope scope, String clause) {
+        this(analysis, scope, clause, null);
+    }
+
+    TermBinder(Analysis analysis, Scope scope, String clause, @Nullable DerivedColumns derivedColumns) {
+        this.analysis = analysis;
+        this.scope = scope;
+        this.clause = clause;
+        factory = analysis.getFactory();
+        calls = new CallBinder(analysis, this, clause, derivedColumns);
+    }
+
+    Expression bind(Term term) {
+        return analysis.descend(() -> bindNode(term));
+    }
+
+    List<Expression> bindAll(List<Term> terms) {
+        return List.copyOf(Lists.transform(terms, this::bind));
+    }
+
+    /** Binds a value that nothing else gives a type: an untyped literal or parameter is text. */
+    Expression bindStandalone(Term term) {
+        return bindAs(term, SqlType.TEXT);
+    }
+
+    /** Binds a value that takes {@code unknownType} if it is an untyped literal or parameter. */
+    Expression bindAs(Term term, SqlType unknownType) {
+        Expression value = bind(term);
+        return value.type().isUnknown() ? factory.coerce(value, unknownType, CastContext.IMPLICIT) : value;
+    }
+
+    CallBinder getCalls() {
+        return calls;
+    }
+
+    /** Binds a predicate; an absent one is TRUE. */
+    Expression bindCondition(@Nullable Term term) {
+        return term == null ? Expressions.TRUE : factory.coerce(bind(term), SqlType.BOOLEAN, CastContext.IMPLICIT);
+    }
+
+    private Expression bindNode(Term term) {
+        return switch (term) {
+            case Term.ColumnName name -> scope.resolveColumn(name).value();
+            case Term.Constant constant -> constant.value();
+            case Term.Parameter parameter -> analysis.getParameter(parameter.index());
+            case Term.Infix(String symbol, Term.RowValue left, Term.RowValue right) ->
+                factory.createRowComparison(symbol, bindAll(left.fields()), bindAll(right.fields()));
+            case Term.Infix infix -> factory.createOperator(infix.symbol(), bind(infix.left()), bind(infix.right()));
+            case Term.Prefix prefix -> factory.createPrefixOperator(prefix.symbol(), bind(prefix.operand()));
+            case Term.Logical logical -> {
+                List<Expression> operands = List.copyOf(Lists.transform(logical.operands(), this::bindCondition));
+                yield logical.isConjunction() ? new Expression.And(operands) : new Expression.Or(operands);
+            }
+            case Term.Not not -> new Expression.Not(bindCondition(not.operand()));
+            case Term.IsNull isNull -> new Expression.IsNull(bind(isNull.operand()));
+            case Term.IsDistinct distinct -> {
+                Expression result = factory.createIsDistinct(bind(distinct.left()), bind(distinct.right()));
+                analysis.addRepetition(result);
+                yield result;
+            }
+            case Term.InList(Term.RowValue row, List<Term> candidates) -> bindRowInList(row, candidates);
+            case Term.InList in -> factory.createIn(bind(in.operand()), bindAll(in.candidates()));
+            case Term.Quantified quantified ->
+                factory.createArrayComparison(
+                        quantified.symbol(),
+                        bind(quantified.left()),
+                        bind(quantified.candidates()),
+                        quantified.isAll());
+            case Term.Case node ->
+                factory.createCase(
+                        bindAll(node.conditions()),
+                        bindAll(node.results()),
+                        node.otherwise() == null ? null : bind(node.otherwise()));
+            case Term.Cast(Term.ArrayValue array, SqlType type)
+            when type.isArray() ->
+                new Expression.ArrayConstructor(
+                        bindAll(Lists.transform(
+                                array.elements(), element -> new Term.Cast(element, type.elementType()))),
+                        type);
+            case Term.Cast cast -> factory.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+            case Term.ArrayValue array -> factory.createArray(bindAll(array.elements()));
+            case Term.Call call -> calls.bindCall(call);
+            case Term.WindowCall call -> calls.bindWindowCall(call);
+            case Term.FieldAccess access ->
+                SetReturningFunctions.selectField(factory, bind(access.operand()), access.name());
+            case Term.Subquery subquery -> bindSubquery(subquery);
+            case Term.Default _ ->
+                throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+            case Term.RowValue _, Term.Star _ ->
+                throw SqlException.unsupported(
+                        "a row value in " + clause + ", other than in a comparison with row constructors,");
+        };
+    }
+
+    /** Adds the implied IN list of the first field, which an access path can use. */
+    private Expression bindRowInList(Term.RowValue row, List<Term> candidates) {
+        List<Expression> equalities =
+                bindAll(Lists.transform(candidates, candidate -> new Term.Infix("=", row, candidate)));
+        if (equalities.size() == 1) {
+            return equalities.getFirst();
+        }
+        Expression leadingMatch = bind(new Term.InList(
+                row.fields().getFirst(),
+                Lists.transform(
+                        candidates,
+                        candidate -> ((Term.RowValue) candidate).fields().getFirst())));
+        return new Expression.And(List.of(leadingMatch, new Expression.Or(equalities)));
+    }
+
+    private Expression bindSubquery(Term.Subquery subquery) {
+        Scope.Correlation correlation = new Scope.Correlation(scope);
+        Plan plan = new QueryBinder(analysis, new Scope(List.of(), correlation, scope.commonTables()))
+                .bind(subquery.query())
+                .plan();
+        if (subquery.kind() == Expression.SubqueryKind.EXISTS) {
+            return new Expression.Subquery(
+                    subquery.kind(),
+                    Optimizer.optimize(new Plan.Project(plan, List.of())),
+                    correlation.arguments,
+                    SqlType.BOOLEAN);
+        }
+        if (plan.types().size() != 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+        }
+        SqlType type = plan.types().getFirst();
+        boolean isArray = subquery.kind() == Expression.SubqueryKind.ARRAY;
+        if (isArray && type.isArray()) {
+            throw SqlException.unsupported("a multidimensional array");
+        }
+        return new Expression.Subquery(
+                subquery.kind(), Optimizer.optimize(plan), correlation.arguments, isArray ? type.arrayType() : type);
+    }
+}

@@ -1,0 +1,207 @@
+package io.lockstep.sql.parser;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.RelationKind;
+import io.lockstep.sql.syntax.DdlSyntax;
+import io.lockstep.sql.syntax.RelationName;
+import io.lockstep.sql.syntax.SequenceOptions;
+import io.lockstep.sql.syntax.SortItem;
+import io.lockstep.sql.syntax.Statement;
+import io.lockstep.sql.syntax.TableAction;
+import io.lockstep.sql.type.SqlType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Parses the statements that create, alter and drop relations. */
+final class DdlParser {
+    private final TokenCursor tokens;
+
+    private DdlParser(TokenCursor tokens) {
+        this.tokens = tokens;
+    }
+
+    static Statement parse(TokenCursor tokens) {
+        DdlParser parser = new DdlParser(tokens);
+        return switch (tokens.readToken().text()) {
+            case "create" -> parser.parseCreate();
+            case "alter" ->
+                tokens.accept("system") ? SessionStatementParser.parseAlterSystem(tokens) : parser.parseAlter();
+            case "drop" -> parser.parseDrop();
+            case "truncate" -> parser.parseTruncate();
+            default -> parser.parseRefresh();
+        };
+    }
+
+    private RelationKind parseKind(String verb) {
+        for (RelationKind kind : RelationKind.values()) {
+            if (tokens.accept(kind.toString().split(" ", -1))) {
+                return kind;
+            }
+        }
+        SqlException error = tokens.createUnsupportedWordError(verb);
+        throw tokens.isAt("view") ? error.withHint("Use a MATERIALIZED VIEW, which is always up to date.") : error;
+    }
+
+    private Statement parseCreate() {
+        boolean orReplace = tokens.accept("or", "replace");
+        boolean isUnique = tokens.accept("unique");
+        RelationKind kind = parseKind("CREATE");
+        tokens.require(
+                (!orReplace || kind == RelationKind.MATERIALIZED_VIEW) && (!isUnique || kind == RelationKind.INDEX));
+        acceptConcurrently(kind);
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        return new Statement.Definition(
+                "CREATE " + kind.getKeywords(),
+                switch (kind) {
+                    case TABLE -> parseCreateTable(ifNotExists);
+                    case MATERIALIZED_VIEW -> parseCreateView(ifNotExists, orReplace);
+                    case INDEX -> parseCreateIndex(ifNotExists, isUnique);
+                    case SEQUENCE ->
+                        new DdlSyntax.CreateSequence(
+                                tokens.readRelationName(), ifNotExists, parseSequenceOptions(tokens));
+                });
+    }
+
+    /** Indexes are always built and dropped without blocking writes. */
+    private void acceptConcurrently(RelationKind kind) {
+        if (kind == RelationKind.INDEX) {
+            tokens.accept("concurrently");
+        }
+    }
+
+    private DdlSyntax parseCreateTable(boolean ifNotExists) {
+        RelationName name = tokens.readRelationName();
+        if (!tokens.isAt("(")) {
+            throw tokens.createUnsupportedWordError("CREATE TABLE ...");
+        }
+        List<TableAction> actions =
+                tokens.accept("(", ")") ? List.of() : tokens.readParenthesizedList(TableActionParser::parseElement);
+        rejectTrailingClause("CREATE TABLE ...");
+        return new DdlSyntax.CreateTable(name, ifNotExists, actions);
+    }
+
+    private DdlSyntax parseCreateView(boolean ifNotExists, boolean orReplace) {
+        RelationName name = tokens.readRelationName();
+        List<String> columnNames = tokens.readOptionalNames();
+        boolean isFlat = tokens.accept("with") && tokens.readParenthesized(DdlParser::parseIsFlatStrategy);
+        if (tokens.isAt("using") || tokens.isAt("tablespace")) {
+            rejectTrailingClause("CREATE MATERIALIZED VIEW ...");
+        }
+        tokens.expect("as");
+        if (tokens.acceptSuffix("with", "no", "data")) {
+            throw SqlException.unsupported("WITH NO DATA");
+        }
+        tokens.acceptSuffix("with", "data");
+        String sql = tokens.getRemainingText();
+        return new DdlSyntax.CreateView(
+                name, ifNotExists, orReplace, columnNames, isFlat, QueryConverter.parseQuery(tokens), sql);
+    }
+
+    private static boolean parseIsFlatStrategy(TokenCursor option) {
+        if (!option.accept("join_strategy", "=")) {
+            throw option.createUnsupportedWordError("view option");
+        }
+        String strategy = option.readToken().text();
+        if (!strategy.equals("flat") && !strategy.equals("auto")) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "join_strategy must be 'auto' or 'flat', not '" + strategy + "'");
+        }
+        return strategy.equals("flat");
+    }
+
+    private DdlSyntax parseCreateIndex(boolean ifNotExists, boolean isUnique) {
+        String name = tokens.isAt("on") && !ifNotExists ? null : tokens.readName();
+        tokens.expect("on");
+        RelationName relation = FromConverter.parseRelation(tokens);
+        if (tokens.accept("using") && !tokens.accept("btree")) {
+            throw tokens.createUnsupportedWordError("index method");
+        }
+        List<SortItem> keys = tokens.readParenthesizedList(content -> {
+            SortItem key = QueryConverter.parseSortItem(content);
+            if (content.peek().isName()) {
+                throw content.createUnsupportedError("an operator class");
+            }
+            return key;
+        });
+        rejectTrailingClause("CREATE INDEX ...");
+        return new DdlSyntax.CreateIndex(name, ifNotExists, isUnique, relation, keys);
+    }
+
+    static SequenceOptions parseSequenceOptions(TokenCursor tokens) {
+        SqlType type = null;
+        Map<String, Long> numbers = new HashMap<>();
+        while (!tokens.isAtEnd()) {
+            String option = tokens.peek().getSymbol();
+            if (tokens.accept("as")) {
+                type = TypeParser.parse(tokens);
+            } else if (tokens.acceptAny("start", "increment", "minvalue", "maxvalue", "cache")) {
+                tokens.acceptAny("with", "by");
+                tokens.require(numbers.put(option, tokens.readInteger()) == null);
+            } else if (!tokens.accept("no", "minvalue")
+                    && !tokens.accept("no", "maxvalue")
+                    && !tokens.accept("no", "cycle")) {
+                throw tokens.createUnsupportedWordError("sequence option");
+            }
+        }
+        return new SequenceOptions(
+                type,
+                numbers.get("start"),
+                numbers.getOrDefault("increment", 1L),
+                numbers.get("minvalue"),
+                numbers.get("maxvalue"));
+    }
+
+    private Statement parseAlter() {
+        RelationKind kind = parseKind("ALTER");
+        String tag = "ALTER " + kind.getKeywords();
+        boolean ifExists = tokens.accept("if", "exists");
+        RelationName name = FromConverter.parseRelation(tokens);
+        if (tokens.accept("rename", "to")) {
+            return new Statement.Definition(tag, new DdlSyntax.Rename(kind, name, ifExists, tokens.readName()));
+        }
+        if (kind != RelationKind.TABLE) {
+            throw tokens.createUnsupportedWordError(tag + " ...");
+        }
+        return new Statement.Definition(
+                tag, new DdlSyntax.AlterTable(name, ifExists, tokens.readList(TableActionParser::parseAlteration)));
+    }
+
+    private Statement parseDrop() {
+        RelationKind kind = parseKind("DROP");
+        acceptConcurrently(kind);
+        boolean ifExists = tokens.accept("if", "exists");
+        return new Statement.Definition(
+                "DROP " + kind.getKeywords(),
+                new DdlSyntax.Drop(
+                        kind, tokens.readList(TokenCursor::readRelationName), ifExists, parseIsCascade(tokens)));
+    }
+
+    private Statement parseTruncate() {
+        tokens.accept("table");
+        List<RelationName> names = tokens.readList(FromConverter::parseRelation);
+        tokens.rejectUnsupported("restart", "identity");
+        tokens.accept("continue", "identity");
+        return new Statement.Definition("TRUNCATE TABLE", new DdlSyntax.Truncate(names, parseIsCascade(tokens)));
+    }
+
+    private Statement parseRefresh() {
+        tokens.expect("materialized", "view");
+        tokens.accept("concurrently");
+        RelationName name = tokens.readRelationName();
+        tokens.rejectUnsupported("with", "no", "data");
+        tokens.accept("with", "data");
+        return new Statement.Definition("REFRESH MATERIALIZED VIEW", new DdlSyntax.RefreshView(name));
+    }
+
+    static boolean parseIsCascade(TokenCursor tokens) {
+        return !tokens.accept("restrict") && tokens.accept("cascade");
+    }
+
+    private void rejectTrailingClause(String statement) {
+        if (!tokens.isAtEnd()) {
+            throw tokens.createUnsupportedWordError(statement);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package io.lockstep.sql.parser;
+
+import io.lockstep.sql.syntax.FromItem;
+import io.lockstep.sql.syntax.QuerySyntax;
+import io.lockstep.sql.syntax.RelationName;
+import io.lockstep.sql.syntax.SelectItem;
+import io.lockstep.sql.syntax.SortItem;
+import io.lockstep.sql.syntax.TableAlias;
+import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the grammar's query nodes to {@link QuerySyntax}. */
+final class QueryConverter {
+    private QueryConverter() {}
+
+    /** Reads all remaining tokens as a query. */
+    static QuerySyntax parseQuery(TokenCursor tokens) {
+        return tokens.getNesting().descend(() -> convert(tokens.readWithGrammar()));
+    }
+
+    static QuerySyntax parseSubquery(TokenCursor tokens) {
+        return tokens.readParenthesized(QueryConverter::parseQuery);
+    }
+
+    static QuerySyntax convert(GrammarNode select) {
+        if (!select.getRule().equals("select")) {
+            throw select.createCursor().createUnsupportedError("a data-modifying statement in place of a query");
+        }
+        if (select.hasChild("selectWithParens")) {
+            return select.read(QueryConverter::parseSubquery);
+        }
+        GrammarNode node = select.getChild("selectNoParens");
+        node.allowOnly("withClause selectClauseN sortClause selectLimit forLockingClause");
+        QuerySyntax body = convertBody(node.getChild("selectClauseN"));
+        QuerySyntax ordered = node.<QuerySyntax>readClause(
+                        "sortClause", tokens -> new QuerySyntax.Ordered(body, parseOrderBy(tokens)))
+                .orElse(body);
+        QuerySyntax limited = node.readClause("selectLimit", tokens -> parseLimit(tokens, ordered))
+                .orElse(ordered);
+        QuerySyntax query = applyWithClause(node, limited);
+        return node.readClause("forLockingClause", tokens -> parseLocking(tokens, query), "for")
+                .orElse(query);
+    }
+
+    static QuerySyntax applyWithClause(GrammarNode parent, QuerySyntax body) {
+        return parent.readClause("withClause", tokens -> parseCommonTable(tokens, body), "with")
+                .orElse(body);
+    }
+
+    private static QuerySyntax parseCommonTable(TokenCursor tokens, QuerySyntax body) {
+        if (tokens.isAt("recursive") && tokens.peek(1).isName()) {
+            throw tokens.createUnsupportedError("WITH RECURSIVE");
+        }
+        TableAlias alias = new TableAlias(tokens.readName(), tokens.readOptionalNames());
+        tokens.expect("as");
+        // Materialization cannot change a result, because the analyzer refuses to evaluate a volatile query twice.
+        tokens.accept("not");
+        tokens.accept("materialized");
+        QuerySyntax definition = parseSubquery(tokens);
+        return new QuerySyntax.With(
+                alias,
+                definition,
+                tokens.accept(",") ? tokens.getNesting().descend(() -> parseCommonTable(tokens, body)) : body);
+    }
+
+    private static QuerySyntax convertBody(GrammarNode node) {
+        List<GrammarNode> operands = node.getChildren("selectClauseN");
+        if (operands.isEmpty()) {
+            return node.hasChild("simpleSelect")
+                    ? convertSimpleSelect(node.getChild("simpleSelect"))
+                    : node.read(QueryConverter::parseSubquery);
+        }
+        QuerySyntax.SetOperator operator = node.hasKeyword("union")
+                ? QuerySyntax.SetOperator.UNION
+                : node.hasKeyword("except") ? QuerySyntax.SetOperator.EXCEPT : QuerySyntax.SetOperator.INTERSECT;
+        boolean isAll = node.readClause(
+                        "allOrDistinct", tokens -> tokens.readToken().is("all"))
+                .orElse(false);
+        return node.statement()
+                .getNesting()
+                .descend(() -> new QuerySyntax.SetOperation(
+                        operator, isAll, convertBody(operands.getFirst()), convertBody(operands.getLast())));
+    }
+
+    private static QuerySyntax convertSimpleSelect(GrammarNode node) {
+        node.allowOnly(
+                "valuesClause relationExpr distinctClause targetList fromClause whereClause groupClause havingClause");
+        if (node.hasChild("valuesClause")) {
+            return new QuerySyntax.ValuesList(node.readClause(
+                            "valuesClause", tokens -> tokens.readList(TermParser::parseParenthesizedList), "values")
+                    .orElseThrow());
+        }
+        if (node.hasKeyword("table")) {
+            return createTableQuery(node.getChild("relationExpr").read(FromConverter::parseRelation), List.of());
+        }
+        Optional<List<Term>> distinctOn = node.readClause(
+                "distinctClause",
+                tokens -> tokens.accept("on") ? TermParser.parseParenthesizedList(tokens) : List.of(),
+                "distinct");
+        return new QuerySyntax.Select(
+                distinctOn.isPresent(),
+                distinctOn.orElse(List.of()),
+                node.readClause("targetList", QueryConverter::parseSelectList).orElse(List.of()),
+                node.findChild("fromClause")
+                        .map(clause -> FromConverter.convertList(clause.getChild("fromList")))
+                        .orElse(null),
+                convertWhere(node),
+                node.readClause("groupClause", tokens -> tokens.readList(QueryConverter::parseGroupKey), "group", "by")
+                        .orElse(List.of()),
+                node.readClause("havingClause", TermParser::parse, "having").orElse(null));
+    }
+
+    /** Returns a query of the named {@code columns} of {@code relation}, or of all if there are none. */
+    static QuerySyntax createTableQuery(RelationName relation, List<String> columns) {
+        List<SelectItem> items = columns.isEmpty()
+                ? List.of(new SelectItem(new Term.Star(null), null))
+                : columns.stream()
+                        .map(column -> new SelectItem(new Term.ColumnName(null, column, 0), null))
+                        .toList();
+        return new QuerySyntax.Select(
+                false, List.of(), items, new FromItem.Named(relation, null), null, List.of(), null);
+    }
+
+    static @Nullable Term convertWhere(GrammarNode parent) {
+        return parent.readClause("whereClause", TermParser::parse, "where").orElse(null);
+    }
+
+    static List<SelectItem> parseSelectList(TokenCursor tokens) {
+        return tokens.readList(_ -> {
+            Term term = tokens.accept("*") ? new Term.Star(null) : TermParser.parse(tokens);
+            return new SelectItem(term, tokens.accept("as") || tokens.peek().isName() ? tokens.readLabel() : null);
+        });
+    }
+
+    private static Term parseGroupKey(TokenCursor tokens) {
+        if (tokens.isAt("rollup", "(")
+                || tokens.isAt("cube", "(")
+                || tokens.isAt("grouping", "sets")
+                || tokens.isAt("(", ")")) {
+            throw tokens.createUnsupportedError("GROUP BY with ROLLUP, CUBE or GROUPING SETS");
+        }
+        return TermParser.parse(tokens);
+    }
+
+    /** Reads an ORDER BY clause if one comes next. */
+    static List<SortItem> parseOrderBy(TokenCursor tokens) {
+        return tokens.accept("order", "by") ? tokens.readList(QueryConverter::parseSortItem) : List.of();
+    }
+
+    static SortItem parseSortItem(TokenCursor tokens) {
+        Term term = TermParser.parse(tokens);
+        if (tokens.isAt("using")) {
+            throw tokens.createUnsupportedError("ORDER BY ... USING");
+        }
+        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+        return new SortItem(
+                term, descending, tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending));
+    }
+
+    private static QuerySyntax parseLimit(TokenCursor tokens, QuerySyntax body) {
+        Term count = null;
+        Term offset = null;
+        while (!tokens.isAtEnd()) {
+            if (tokens.accept("limit")) {
+                count = tokens.accept("all") ? null : TermParser.parse(tokens);
+            } else if (tokens.accept("offset")) {
+                offset = TermParser.parse(tokens);
+                tokens.acceptAny("row", "rows");
+            } else {
+                tokens.require(tokens.accept("fetch") && tokens.acceptAny("first", "next"));
+                count = tokens.isAt("row") || tokens.isAt("rows")
+                        ? Term.Constant.of(1L, SqlType.INTEGER)
+                        : TermParser.parse(tokens);
+                tokens.acceptAny("row", "rows");
+                tokens.rejectUnsupported("with", "ties");
+                tokens.expect("only");
+            }
+        }
+        return new QuerySyntax.Limited(body, count, offset);
+    }
+
+    private static QuerySyntax parseLocking(TokenCursor tokens, QuerySyntax body) {
+        tokens.require(tokens.acceptAny("update", "share")
+                || tokens.accept("no", "key", "update")
+                || tokens.accept("key", "share"));
+        if (tokens.accept("of")) {
+            // A locking query reads one table, so there is only one relation to name.
+            tokens.readName();
+        }
+        tokens.rejectUnsupported("nowait");
+        tokens.rejectUnsupported("skip", "locked");
+        return new QuerySyntax.Locking(body);
+    }
+}

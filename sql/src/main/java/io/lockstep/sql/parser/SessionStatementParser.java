@@ -1,0 +1,226 @@
+package io.lockstep.sql.parser;
+
+import com.google.common.collect.ImmutableMap;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.SessionCommand;
+import io.lockstep.sql.syntax.Statement;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** Parses the statements for transactions, settings, prepared statements and cursors. */
+final class SessionStatementParser {
+    private static final ImmutableMap<List<String>, String> SPECIAL_SETTING_NAMES = ImmutableMap.of(
+            List.of("time", "zone"), "timezone",
+            List.of("session", "authorization"), "session_authorization",
+            List.of("transaction", "isolation", "level"), "transaction_isolation",
+            List.of("names"), "client_encoding",
+            List.of("schema"), "search_path",
+            List.of("role"), "role");
+
+    private final TokenCursor tokens;
+
+    private SessionStatementParser(TokenCursor tokens) {
+        this.tokens = tokens;
+    }
+
+    static Statement parse(TokenCursor tokens) {
+        String verb = tokens.peek().getSymbol();
+        tokens.require(tokens.acceptAny(
+                "begin",
+                "start",
+                "commit",
+                "end",
+                "rollback",
+                "abort",
+                "savepoint",
+                "release",
+                "set",
+                "reset",
+                "show",
+                "prepare",
+                "deallocate",
+                "discard",
+                "fetch",
+                "move",
+                "close"));
+        SessionCommand command = new SessionStatementParser(tokens).parseCommand(verb);
+        return new Statement.Utility(getTag(verb.toUpperCase(Locale.ROOT), command), command);
+    }
+
+    /** Parses what follows ALTER SYSTEM. */
+    static Statement parseAlterSystem(TokenCursor tokens) {
+        if (!tokens.accept("set")) {
+            throw tokens.createUnsupportedWordError("ALTER SYSTEM");
+        }
+        SessionStatementParser parser = new SessionStatementParser(tokens);
+        String name = parser.parseSettingName();
+        tokens.require(tokens.acceptAny("=", "to"));
+        return new Statement.Utility("ALTER SYSTEM", new Command.AlterSystem(name, parser.parseSettingValue()));
+    }
+
+    private static String getTag(String verb, SessionCommand command) {
+        return switch (command) {
+            case SessionCommand.Begin _ when verb.equals("START") -> "START TRANSACTION";
+            case SessionCommand.Commit _ -> "COMMIT";
+            case SessionCommand.Rollback _ -> "ROLLBACK";
+            case SessionCommand.DiscardAll _ -> "DISCARD ALL";
+            case SessionCommand.Deallocate deallocate when deallocate.name() == null -> "DEALLOCATE ALL";
+            case SessionCommand.CloseCursor close -> close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
+            default -> verb;
+        };
+    }
+
+    private SessionCommand parseCommand(String verb) {
+        return switch (verb) {
+            case "begin", "start" -> {
+                tokens.require(tokens.acceptAny("transaction", "work") || verb.equals("begin"));
+                yield new SessionCommand.Begin(parseTransactionModes());
+            }
+            case "commit", "end" -> parseTransactionEnd(new SessionCommand.Commit());
+            case "rollback", "abort" -> parseTransactionEnd(new SessionCommand.Rollback());
+            case "savepoint" -> new SessionCommand.Savepoint(tokens.readName());
+            case "release" -> new SessionCommand.ReleaseSavepoint(parseSavepointName());
+            case "set" -> parseSet();
+            case "reset" ->
+                tokens.accept("all")
+                        ? new SessionCommand.ResetAll()
+                        : new SessionCommand.SetSetting(parseSettingName(), null, false);
+            case "show" -> new SessionCommand.Show(parseSettingName());
+            case "prepare" -> parsePrepare();
+            case "deallocate" -> {
+                tokens.accept("prepare");
+                yield new SessionCommand.Deallocate(tokens.accept("all") ? null : tokens.readName());
+            }
+            case "discard" -> {
+                if (!tokens.accept("all")) {
+                    throw tokens.createUnsupportedWordError("DISCARD");
+                }
+                yield new SessionCommand.DiscardAll();
+            }
+            case "close" -> new SessionCommand.CloseCursor(tokens.accept("all") ? null : tokens.readName());
+            default -> parseFetch(verb.equals("move"));
+        };
+    }
+
+    private SessionCommand parseTransactionEnd(SessionCommand command) {
+        tokens.acceptAny("transaction", "work");
+        if (command instanceof SessionCommand.Rollback && tokens.accept("to")) {
+            return new SessionCommand.RollbackToSavepoint(parseSavepointName());
+        }
+        if (tokens.isAt("prepared")) {
+            throw tokens.createUnsupportedError("two-phase commit");
+        }
+        tokens.rejectUnsupported("and", "chain");
+        tokens.accept("and", "no", "chain");
+        return command;
+    }
+
+    private String parseSavepointName() {
+        tokens.accept("savepoint");
+        return tokens.readName();
+    }
+
+    private SessionCommand.TransactionModes parseTransactionModes() {
+        SessionCommand.Isolation isolation = null;
+        Boolean isReadOnly = null;
+        while (!tokens.isAtEnd()) {
+            if (tokens.accept("isolation", "level")) {
+                isolation = parseIsolation();
+            } else if (tokens.accept("read")) {
+                isReadOnly = tokens.isAt("only");
+                tokens.require(tokens.acceptAny("only", "write"));
+            } else {
+                // DEFERRABLE asks that a read-only transaction never fail to serialize, which always holds.
+                tokens.accept("not");
+                tokens.expect("deferrable");
+            }
+            tokens.accept(",");
+        }
+        return new SessionCommand.TransactionModes(isolation, isReadOnly);
+    }
+
+    private SessionCommand.Isolation parseIsolation() {
+        if (tokens.accept("serializable")) {
+            return SessionCommand.Isolation.SERIALIZABLE;
+        }
+        if (tokens.accept("repeatable", "read")) {
+            return SessionCommand.Isolation.REPEATABLE_READ;
+        }
+        tokens.require(tokens.accept("read") && tokens.acceptAny("committed", "uncommitted"));
+        return SessionCommand.Isolation.READ_COMMITTED;
+    }
+
+    private SessionCommand parseSet() {
+        if (tokens.accept("session", "characteristics", "as", "transaction")) {
+            return new SessionCommand.SetTransaction(parseTransactionModes(), true);
+        }
+        boolean isLocal = tokens.accept("local");
+        if (!isLocal && !tokens.peek(1).is("authorization")) {
+            tokens.accept("session");
+        }
+        tokens.rejectUnsupported("transaction", "snapshot");
+        if (tokens.isAt("constraints")) {
+            throw tokens.createUnsupportedWordError("SET");
+        }
+        if (tokens.accept("transaction")) {
+            return new SessionCommand.SetTransaction(parseTransactionModes(), false);
+        }
+        String name = parseSettingName();
+        tokens.require(tokens.acceptAny("=", "to") || SPECIAL_SETTING_NAMES.containsValue(name));
+        boolean isDefault = tokens.accept("default") || (name.equals("timezone") && tokens.accept("local"));
+        return new SessionCommand.SetSetting(name, isDefault ? null : parseSettingValue(), isLocal);
+    }
+
+    private String parseSettingName() {
+        for (Map.Entry<List<String>, String> special : SPECIAL_SETTING_NAMES.entrySet()) {
+            if (!tokens.peek(1).is(".") && tokens.accept(special.getKey().toArray(String[]::new))) {
+                return special.getValue();
+            }
+        }
+        StringJoiner name = new StringJoiner(".");
+        do {
+            name.add(tokens.readLabel());
+        } while (tokens.accept("."));
+        return name.toString().toLowerCase(Locale.ROOT);
+    }
+
+    private String parseSettingValue() {
+        return String.join(", ", tokens.readList(_ -> {
+            String sign =
+                    tokens.isAt("-") || tokens.isAt("+") ? tokens.readToken().text() : "";
+            Lexeme value = tokens.peek();
+            tokens.require(value.isLabel() || value.kind() == Lexeme.Kind.STRING || value.kind() == Lexeme.Kind.NUMBER);
+            return sign + tokens.readToken().text();
+        }));
+    }
+
+    private SessionCommand parsePrepare() {
+        if (tokens.isAt("transaction") && tokens.peek(1).kind() == Lexeme.Kind.STRING) {
+            throw tokens.createUnsupportedError("two-phase commit");
+        }
+        String name = tokens.readName();
+        List<SqlType> types = tokens.isAt("(") ? tokens.readParenthesizedList(TypeParser::parse) : List.of();
+        tokens.expect("as");
+        String sql = tokens.getRemainingText();
+        DmlConverter.parse(tokens);
+        return new SessionCommand.Prepare(name, types, sql);
+    }
+
+    private SessionCommand parseFetch(boolean isMove) {
+        if (tokens.acceptAny("prior", "first", "last", "absolute", "relative", "backward", "-")) {
+            throw tokens.createUnsupportedError("moving a cursor in any direction but forward");
+        }
+        tokens.acceptAny("next", "forward");
+        long rowCount = tokens.accept("all")
+                ? Long.MAX_VALUE
+                : tokens.peek().kind() == Lexeme.Kind.NUMBER ? tokens.readInteger() : 1;
+        if (rowCount == 0) {
+            throw tokens.createUnsupportedError("fetching a cursor's current row again");
+        }
+        tokens.acceptAny("from", "in");
+        return new SessionCommand.Fetch(tokens.readName(), rowCount, isMove);
+    }
+}

@@ -1,0 +1,87 @@
+package io.lockstep.sql.parser;
+
+import com.google.common.collect.ImmutableSet;
+import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.syntax.RelationName;
+import io.lockstep.sql.syntax.Statement;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+
+/** Parses one statement. Invalid syntax gets 42601, and valid PostgreSQL outside the supported subset 0A000. */
+public final class SqlParser {
+    private static final ImmutableSet<String> UNSUPPORTED_STATEMENTS = Identifiers.splitWords("""
+            analyse analyze call checkpoint cluster comment do import listen load lock merge notify reassign reindex
+            security unlisten vacuum
+            """);
+
+    private SqlParser() {}
+
+    public static Statement parse(String sql) {
+        return new TokenizedStatement(sql).createCursor().readAll(SqlParser::parseStatement);
+    }
+
+    /** Parses the text of a {@code regclass} value. */
+    public static RelationName parseRelationName(String text) {
+        return new TokenizedStatement(text).createCursor().readAll(TokenCursor::readRelationName);
+    }
+
+    /** Parses the text of a {@code regtype} value. */
+    public static SqlType parseType(String text) {
+        return new TokenizedStatement(text).createCursor().readAll(TypeParser::parse);
+    }
+
+    private static Statement parseStatement(TokenCursor tokens) {
+        if (UNSUPPORTED_STATEMENTS.contains(tokens.peek().getSymbol())) {
+            throw tokens.createUnsupportedWordError("");
+        }
+        return switch (tokens.peek().getSymbol()) {
+            case "select", "with", "values", "table", "(", "insert", "update", "delete" -> DmlConverter.parse(tokens);
+            case "create", "alter", "drop" ->
+                tokens.peek(1).is("user") || tokens.peek(1).is("role")
+                        ? UserStatementParser.parse(tokens)
+                        : DdlParser.parse(tokens);
+            case "truncate", "refresh" -> DdlParser.parse(tokens);
+            case "grant", "revoke" -> UserStatementParser.parse(tokens);
+            case "copy" -> CopyParser.parse(tokens);
+            case "explain" -> parseExplain(tokens);
+            case "declare" -> parseDeclare(tokens);
+            case "execute" -> {
+                tokens.readToken();
+                yield new Statement.Execute(
+                        tokens.readName(), tokens.isAt("(") ? TermParser.parseParenthesizedList(tokens) : List.of());
+            }
+            default -> SessionStatementParser.parse(tokens);
+        };
+    }
+
+    private static Statement parseExplain(TokenCursor tokens) {
+        tokens.expect("explain");
+        // The plan is always printed as verbose text without costs.
+        if (tokens.isAt("(") && !tokens.isAtSubquery()) {
+            tokens.readParenthesizedList(option -> {
+                if (!option.accept("verbose") && !option.accept("costs", "off") && !option.accept("format", "text")) {
+                    throw option.createUnsupportedWordError("EXPLAIN option");
+                }
+                return option;
+            });
+        }
+        tokens.accept("verbose");
+        if (tokens.isAt("analyze") || tokens.isAt("analyse") || tokens.isAt("create") || tokens.isAt("execute")) {
+            throw tokens.createUnsupportedWordError("EXPLAIN");
+        }
+        return new Statement.Explain(DmlConverter.parse(tokens));
+    }
+
+    private static Statement parseDeclare(TokenCursor tokens) {
+        tokens.expect("declare");
+        String name = tokens.readName();
+        tokens.acceptAny("insensitive", "asensitive");
+        tokens.accept("no", "scroll");
+        if (!tokens.accept("cursor")) {
+            throw tokens.createUnsupportedWordError("cursor option");
+        }
+        boolean isHoldable = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
+        tokens.expect("for");
+        return new Statement.DeclareCursor(name, isHoldable, new Statement.Select(QueryConverter.parseQuery(tokens)));
+    }
+}

@@ -1,0 +1,105 @@
+package io.lockstep.sql.parser;
+
+import com.google.common.collect.ImmutableSet;
+import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on SQL text that need only its tokens. */
+public final class SqlText {
+    private static final int MAX_SHAPE_LITERAL_COUNT = 1000;
+    private static final ImmutableSet<String> NORMALIZED_STATEMENTS =
+            Identifiers.splitWords("select insert update delete");
+    private static final ImmutableSet<String> VALUE_PREDECESSORS =
+            Identifiers.splitWords("( , [ limit offset between and like ilike then else first next");
+
+    /** A minus sign gives these literals a narrower type. */
+    private static final ImmutableSet<String> NEGATED_MINIMUMS = ImmutableSet.of("2147483648", "9223372036854775808");
+
+    private SqlText() {}
+
+    /**
+     * A statement with its literals replaced by parameters.
+     *
+     * @param types the type of each parameter; unknown for a string
+     * @param literals the value of each parameter in text format
+     */
+    public record Shape(String sql, List<SqlType> types, List<String> literals) {}
+
+    /** Returns the statements of {@code text} without their semicolons, omitting empty ones. */
+    public static List<String> split(String text) {
+        List<String> statements = new ArrayList<>(1);
+        SqlLexer lexer = new SqlLexer(text);
+        int start = 0;
+        boolean hasTokens = false;
+        Lexeme token;
+        do {
+            token = lexer.readToken();
+            boolean isTerminator = token.kind() == Lexeme.Kind.END || token.is(";");
+            if (isTerminator) {
+                if (hasTokens) {
+                    statements.add(text.substring(start, token.start()));
+                }
+                start = token.end();
+            }
+            hasTokens = !isTerminator;
+        } while (token.kind() != Lexeme.Kind.END);
+        return statements;
+    }
+
+    /**
+     * Returns the shape of a query or DML statement, or null if it has parameters or no replaceable literal. A shape
+     * that binds is equivalent to its statement. One that does not may still stand for a valid statement.
+     */
+    public static @Nullable Shape normalize(String statement) {
+        SqlLexer lexer = new SqlLexer(statement);
+        Lexeme previous = lexer.readToken();
+        if (!NORMALIZED_STATEMENTS.contains(previous.getSymbol())) {
+            return null;
+        }
+        StringBuilder sql = new StringBuilder(statement.length() + 16);
+        List<SqlType> types = new ArrayList<>();
+        List<String> literals = new ArrayList<>();
+        int copiedLength = 0;
+        boolean mayBeOrdinal = false;
+        for (Lexeme token = lexer.readToken(); token.kind() != Lexeme.Kind.END; token = lexer.readToken()) {
+            if (token.kind() == Lexeme.Kind.PARAMETER || literals.size() > MAX_SHAPE_LITERAL_COUNT) {
+                return null;
+            }
+            mayBeOrdinal |= token.is("by") || (token.is("on") && previous.is("distinct"));
+            if (isReplaceable(token, previous, mayBeOrdinal)) {
+                types.add(
+                        token.kind() == Lexeme.Kind.STRING
+                                ? SqlType.UNKNOWN
+                                : ExpressionFactory.createNumber(token.text()).type());
+                literals.add(token.text());
+                sql.append(statement, copiedLength, token.start())
+                        .append(" $")
+                        .append(literals.size())
+                        .append(' ');
+                copiedLength = token.end();
+            }
+            previous = token;
+        }
+        return literals.isEmpty()
+                ? null
+                : new Shape(
+                        sql.append(statement, copiedLength, statement.length()).toString(), types, literals);
+    }
+
+    private static boolean isReplaceable(Lexeme token, Lexeme previous, boolean mayBeOrdinal) {
+        if (token.kind() != Lexeme.Kind.STRING && token.kind() != Lexeme.Kind.NUMBER) {
+            return false;
+        }
+        if (previous.is("-")) {
+            return !mayBeOrdinal && !NEGATED_MINIMUMS.contains(token.text());
+        }
+        if (mayBeOrdinal && previous.kind() == Lexeme.Kind.PUNCTUATION) {
+            return false;
+        }
+        return previous.kind() == Lexeme.Kind.OPERATOR || VALUE_PREDECESSORS.contains(previous.getSymbol());
+    }
+}

@@ -1,0 +1,116 @@
+package io.lockstep.sql.plan;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.type.TextFormat;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Writes bound expressions as SQL, for EXPLAIN and for the definitions in {@code pg_catalog}. */
+public final class ExpressionPrinter {
+    private final List<String> columnNames;
+
+    public ExpressionPrinter(List<String> columnNames) {
+        this.columnNames = columnNames;
+    }
+
+    public String print(Expression expression) {
+        return switch (expression) {
+            case Expression.Column node -> columnNames.get(node.index());
+            case Expression.Literal node -> printLiteral(node);
+            case Expression.Parameter node -> "$" + (node.index() + 1);
+            case Expression.OuterReference node -> "outer" + (node.index() + 1);
+            case Expression.Call node -> printCall(node);
+            case Expression.Cast node -> printOperand(node.operand()) + "::" + node.type();
+            case Expression.Comparison node ->
+                printOperand(node.left()) + " " + node.operator().symbol() + " " + printOperand(node.right());
+            case Expression.RowComparison node ->
+                "(%s) %s (%s)".formatted(printAll(node.left()), node.operator().symbol(), printAll(node.right()));
+            case Expression.ArrayComparison node ->
+                "%s %s %s (%s)"
+                        .formatted(
+                                printOperand(node.left()),
+                                node.operator().symbol(),
+                                node.isAll() ? "ALL" : "ANY",
+                                print(node.array()));
+            case Expression.And node ->
+                node.operands().stream()
+                        .map(operand -> operand instanceof Expression.Or ? printOperand(operand) : print(operand))
+                        .collect(Collectors.joining(" AND "));
+            case Expression.Or node -> String.join(" OR ", Lists.transform(node.operands(), this::print));
+            case Expression.Not node ->
+                node.operand() instanceof Expression.IsNull isNull
+                        ? printOperand(isNull.operand()) + " IS NOT NULL"
+                        : "NOT " + printOperand(node.operand());
+            case Expression.IsNull node -> printOperand(node.operand()) + " IS NULL";
+            case Expression.Case node ->
+                IntStream.range(0, node.results().size())
+                        .mapToObj(i -> " WHEN " + print(node.conditions().get(i)) + " THEN "
+                                + print(node.results().get(i)))
+                        .collect(Collectors.joining("", "CASE", " ELSE " + print(node.otherwise()) + " END"));
+            case Expression.Coalesce node -> "COALESCE(" + printAll(node.operands()) + ")";
+            case Expression.ArrayConstructor node -> "ARRAY[" + printAll(node.elements()) + "]";
+            case Expression.Subquery node -> node.kind() + " subquery(" + printAll(node.arguments()) + ")";
+        };
+    }
+
+    public String printAll(List<Expression> expressions) {
+        return String.join(", ", Lists.transform(expressions, this::print));
+    }
+
+    public String printKeys(List<SortKey> keys) {
+        return keys.stream()
+                .map(key -> columnNames.get(key.column())
+                        + (key.descending() ? " DESC" : "")
+                        + (key.nullsFirst() == key.descending()
+                                ? ""
+                                : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+                .collect(Collectors.joining(", "));
+    }
+
+    private String printOperand(Expression expression) {
+        boolean needsParentheses = switch (expression) {
+            case Expression.Call call -> isOperator(call);
+            case Expression.Comparison _,
+                    Expression.RowComparison _,
+                    Expression.ArrayComparison _,
+                    Expression.And _,
+                    Expression.Or _,
+                    Expression.Not _,
+                    Expression.IsNull _ -> true;
+            default -> false;
+        };
+        return needsParentheses ? "(" + print(expression) + ")" : print(expression);
+    }
+
+    private String printCall(Expression.Call call) {
+        String name = call.function().substring(0, call.function().indexOf('('));
+        if (!isOperator(call)) {
+            return name + "(" + printAll(call.arguments()) + ")";
+        }
+        List<String> operands = Lists.transform(call.arguments(), this::printOperand);
+        if (name.equals("[]")) {
+            return operands.getFirst() + "[" + operands.getLast() + "]";
+        }
+        return operands.size() == 1 ? name + " " + operands.getFirst() : String.join(" " + name + " ", operands);
+    }
+
+    private static boolean isOperator(Expression.Call call) {
+        return !Character.isLetter(call.function().charAt(0));
+    }
+
+    private static String printLiteral(Expression.Literal literal) {
+        Object value = literal.value();
+        if (value == null || value instanceof Boolean) {
+            return value == null ? "NULL" : value.toString();
+        }
+        String text =
+                value instanceof String string ? string : TextFormat.format(value, literal.type(), ZoneOffset.UTC);
+        return literal.type().isInteger() || value instanceof BigDecimal
+                ? text
+                : "'" + text.replace("'", "''") + "'::" + literal.type().withoutTypmod();
+    }
+}

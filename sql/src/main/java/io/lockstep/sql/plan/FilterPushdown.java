@@ -1,0 +1,67 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Moves each conjunct of each filter as close to the scans as its meaning allows. */
+final class FilterPushdown {
+    /** Substituting through many projections could otherwise grow a conjunct exponentially. */
+    private static final int MAX_SUBSTITUTED_NODE_COUNT = 200;
+
+    private FilterPushdown() {}
+
+    /** Returns a plan equivalent to {@code plan} filtered by {@code conjuncts}. */
+    static Plan push(Plan plan, List<Expression> conjuncts) {
+        return switch (plan) {
+            case Plan.Filter filter -> {
+                List<Expression> all = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+                all.addAll(conjuncts);
+                yield pushSome(
+                        all, conjunct -> !Expressions.isVolatile(conjunct), stable -> push(filter.input(), stable));
+            }
+            case Plan.Scan _ -> pushSome(conjuncts, ScanQuery::isPortable, portable -> Plans.addFilter(plan, portable));
+            case Plan.Project project -> pushThrough(plan, project.expressions(), conjuncts);
+            case Plan.Aggregate aggregate
+            when !aggregate.groupKeys().isEmpty() -> pushThrough(plan, aggregate.groupKeys(), conjuncts);
+            case Plan.Unnest unnest -> pushThrough(plan, Plans.getColumnReferences(unnest.input()), conjuncts);
+            case Plan.Join join -> JoinPushdown.push(join, conjuncts);
+            case Plan.Distinct _, Plan.Sort _, Plan.UnionAll _ ->
+                Plans.mapInputs(plan, input -> push(input, conjuncts));
+            default -> Plans.addFilter(Plans.mapInputs(plan, input -> push(input, List.of())), conjuncts);
+        };
+    }
+
+    /** Pushes through a node whose leading output columns are {@code definitions} over its input. */
+    private static Plan pushThrough(Plan plan, List<Expression> definitions, List<Expression> conjuncts) {
+        return pushSome(
+                conjuncts,
+                conjunct -> canSubstitute(conjunct, definitions),
+                pushed -> Plans.mapInputs(
+                        plan,
+                        input -> push(
+                                input,
+                                Plans.mapAll(
+                                        pushed, conjunct -> Expressions.substituteColumns(conjunct, definitions)))));
+    }
+
+    private static boolean canSubstitute(Expression conjunct, List<Expression> definitions) {
+        boolean isSmall = Plans.countNodes(conjunct, MAX_SUBSTITUTED_NODE_COUNT) <= MAX_SUBSTITUTED_NODE_COUNT;
+        return Expressions.getReferencedColumns(conjunct).stream()
+                .allMatch(column -> column < definitions.size()
+                        && (definitions.get(column) instanceof Expression.Column
+                                || (isSmall
+                                        && !Expressions.isVolatile(definitions.get(column))
+                                        && !Expressions.containsSubquery(definitions.get(column)))));
+    }
+
+    private static Plan pushSome(
+            List<Expression> conjuncts, Predicate<Expression> isPushable, Function<List<Expression>, Plan> pusher) {
+        return Plans.addFilter(
+                pusher.apply(conjuncts.stream().filter(isPushable).toList()),
+                conjuncts.stream().filter(isPushable.negate()).toList());
+    }
+}

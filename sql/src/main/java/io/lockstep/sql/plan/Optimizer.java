@@ -1,0 +1,73 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rule-based rewrites of a plan. There are no statistics, so joins run in the order in which they are written. */
+public final class Optimizer {
+    private Optimizer() {}
+
+    /** Returns an equivalent plan with filters pushed down, join keys extracted and unused columns pruned. */
+    public static Plan optimize(Plan plan) {
+        return simplify(ColumnPruner.prune(FilterPushdown.push(plan, List.of())));
+    }
+
+    /**
+     * Optimizes the definition of a view. A view is unordered, so a sort remains only below a limit, and there it is
+     * made total: every index of the view and every view above it must select the same rows among ties.
+     */
+    public static Plan optimizeView(Plan plan) {
+        return optimize(normalizeSorts(optimize(plan)));
+    }
+
+    private static Plan normalizeSorts(Plan plan) {
+        if (plan instanceof Plan.Sort sort) {
+            return normalizeSorts(sort.input());
+        }
+        if (!(plan instanceof Plan.Limit limit)) {
+            return Plans.mapInputs(plan, Optimizer::normalizeSorts);
+        }
+        List<SortKey> keys = new ArrayList<>(limit.input() instanceof Plan.Sort sort ? sort.keys() : List.of());
+        for (int column : Plans.getOrdinals(limit.types().size())) {
+            if (keys.stream().noneMatch(key -> key.column() == column)) {
+                keys.add(SortKey.ascending(column));
+            }
+        }
+        return new Plan.Limit(new Plan.Sort(normalizeSorts(limit.input()), keys), limit.count(), limit.offset());
+    }
+
+    /** Merges projections, removes those that change nothing, and moves them above limits. */
+    private static Plan simplify(Plan plan) {
+        Plan node = Plans.mapInputs(plan, Optimizer::simplify);
+        if (node instanceof Plan.Limit limit && limit.input() instanceof Plan.Project project) {
+            return new Plan.Project(
+                    simplify(new Plan.Limit(project.input(), limit.count(), limit.offset())), project.expressions());
+        }
+        if (node instanceof Plan.Project outer
+                && outer.input() instanceof Plan.Project inner
+                && canInline(outer.expressions(), inner.expressions())) {
+            node = new Plan.Project(
+                    inner.input(),
+                    Plans.mapAll(
+                            outer.expressions(),
+                            expression -> Expressions.substituteColumns(expression, inner.expressions())));
+        }
+        return node instanceof Plan.Project project
+                        && project.expressions().equals(Plans.getColumnReferences(project.input()))
+                ? project.input()
+                : node;
+    }
+
+    /** Returns whether substituting {@code definitions} into {@code users} evaluates no computation twice. */
+    private static boolean canInline(List<Expression> users, List<Expression> definitions) {
+        int[] useCounts = new int[definitions.size()];
+        return users.stream()
+                .noneMatch(user -> Expressions.anyMatch(
+                        user,
+                        node -> node instanceof Expression.Column column
+                                && ++useCounts[column.index()] > 1
+                                && !(definitions.get(column.index()) instanceof Expression.Column)));
+    }
+}

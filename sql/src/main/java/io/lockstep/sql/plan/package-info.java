@@ -1,0 +1,2 @@
+/** Bound statements, logical plans, their rewrites and access paths. */
+package io.lockstep.sql.plan;

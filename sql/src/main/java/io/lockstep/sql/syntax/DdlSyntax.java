@@ -1,0 +1,39 @@
+package io.lockstep.sql.syntax;
+
+import io.lockstep.sql.catalog.RelationKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes the catalog or rebuilds a view. */
+public sealed interface DdlSyntax {
+    record CreateTable(RelationName name, boolean ifNotExists, List<TableAction> actions) implements DdlSyntax {}
+
+    record AlterTable(RelationName name, boolean ifExists, List<TableAction> actions) implements DdlSyntax {}
+
+    record CreateView(
+            RelationName name,
+            boolean ifNotExists,
+            boolean orReplace,
+            List<String> columnNames,
+            boolean isFlat,
+            QuerySyntax query,
+            String sql)
+            implements DdlSyntax {}
+
+    record CreateIndex(
+            @Nullable String name, boolean ifNotExists, boolean isUnique, RelationName relation, List<SortItem> keys)
+            implements DdlSyntax {}
+
+    record CreateSequence(RelationName name, boolean ifNotExists, SequenceOptions options) implements DdlSyntax {}
+
+    record Rename(RelationKind kind, RelationName name, boolean ifExists, String newName) implements DdlSyntax {}
+
+    record Drop(RelationKind kind, List<RelationName> names, boolean ifExists, boolean isCascade)
+            implements DdlSyntax {}
+
+    record Truncate(List<RelationName> names, boolean isCascade) implements DdlSyntax {}
+
+    record RefreshView(RelationName name) implements DdlSyntax {}
+
+    record DropUser(String name, boolean ifExists) implements DdlSyntax {}
+}

@@ -1,0 +1,43 @@
+package io.lockstep.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query expression. */
+public sealed interface QuerySyntax {
+    /** {@code from} joins the items of the FROM list. {@code distinctOn} is empty for a plain DISTINCT. */
+    record Select(
+            boolean isDistinct,
+            List<Term> distinctOn,
+            List<SelectItem> items,
+            @Nullable FromItem from,
+            @Nullable Term where,
+            List<Term> groupBy,
+            @Nullable Term having)
+            implements QuerySyntax {}
+
+    record ValuesList(List<List<Term>> rows) implements QuerySyntax {}
+
+    /** The operator of a {@link SetOperation}. */
+    enum SetOperator {
+        UNION,
+        INTERSECT,
+        EXCEPT
+    }
+
+    record SetOperation(SetOperator operator, boolean isAll, QuerySyntax left, QuerySyntax right)
+            implements QuerySyntax {}
+
+    record Ordered(QuerySyntax body, List<SortItem> order) implements QuerySyntax {}
+
+    record Limited(
+            QuerySyntax body,
+            @Nullable Term count,
+            @Nullable Term offset) implements QuerySyntax {}
+
+    /** FOR UPDATE or one of its weaker forms. */
+    record Locking(QuerySyntax body) implements QuerySyntax {}
+
+    /** One common table expression, visible in {@code body}. */
+    record With(TableAlias alias, QuerySyntax definition, QuerySyntax body) implements QuerySyntax {}
+}

@@ -1,0 +1,164 @@
+package io.lockstep.sql.system;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CheckConstraint;
+import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.syntax.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A constraint of any kind, as the system relations show it.
+ *
+ * @param oid identifies the constraint within one catalog version only
+ * @param indexId the index that enforces a key, or that a foreign key references; otherwise 0
+ */
+record ConstraintDescription(
+        long oid,
+        Table table,
+        String name,
+        Kind kind,
+        List<Integer> columns,
+        int indexId,
+        @Nullable Expression condition,
+        @Nullable ForeignKey foreignKey) {
+    private static final long FIRST_OID = 1L << 30;
+
+    /** The first letter of each name is its {@code contype}. */
+    enum Kind {
+        PRIMARY_KEY,
+        UNIQUE,
+        CHECK,
+        FOREIGN_KEY
+    }
+
+    static List<ConstraintDescription> listAll(Catalog catalog) {
+        List<ConstraintDescription> all = new ArrayList<>();
+        for (Table table : catalog.tables()) {
+            if (table.hasPrimaryKey()) {
+                all.add(new ConstraintDescription(
+                        FIRST_OID + all.size(),
+                        table,
+                        table.primaryKeyName(),
+                        Kind.PRIMARY_KEY,
+                        table.primaryKey(),
+                        table.getPrimaryKeyIndexId(),
+                        null,
+                        null));
+            }
+            for (Index index : table.localIndexes()) {
+                if (index.isConstraint()) {
+                    all.add(new ConstraintDescription(
+                            FIRST_OID + all.size(),
+                            table,
+                            index.name(),
+                            Kind.UNIQUE,
+                            index.getColumns(),
+                            index.id(),
+                            null,
+                            null));
+                }
+            }
+            for (CheckConstraint check : table.checks()) {
+                all.add(new ConstraintDescription(
+                        FIRST_OID + all.size(),
+                        table,
+                        check.name(),
+                        Kind.CHECK,
+                        Expressions.getReferencedColumns(check.condition()).stream()
+                                .boxed()
+                                .toList(),
+                        0,
+                        check.condition(),
+                        null));
+            }
+            for (ForeignKey key : table.foreignKeys()) {
+                all.add(new ConstraintDescription(
+                        FIRST_OID + all.size(),
+                        table,
+                        key.name(),
+                        Kind.FOREIGN_KEY,
+                        key.columns(),
+                        catalog.getTable(key.parentTableId()).getPrimaryKeyIndexId(),
+                        null,
+                        key));
+            }
+        }
+        return all;
+    }
+
+    String printDefinition(Catalog catalog) {
+        String definition = getKeywords() + " ("
+                + (condition != null ? Definitions.createPrinter(table).print(condition) : printColumns(table, columns))
+                + ")";
+        if (foreignKey == null) {
+            return definition;
+        }
+        Table parent = catalog.getTable(foreignKey.parentTableId());
+        return "%s REFERENCES %s(%s)%s"
+                .formatted(
+                        definition,
+                        Identifiers.quote(parent.name()),
+                        printColumns(parent, parent.primaryKey()),
+                        isCascade() ? " ON DELETE CASCADE" : "");
+    }
+
+    void describe(Catalog catalog, SystemRows rows) {
+        SystemRows.Row row = rows.addRow("pg_constraint")
+                .set("oid", oid)
+                .set("conname", name)
+                .set("contype", kind.name().substring(0, 1).toLowerCase(Locale.ROOT))
+                .set("conrelid", table.id())
+                .set("conindid", indexId)
+                .set("conkey", RelationDescriber.toAttributeNumbers(columns));
+        rows.addRow("information_schema.table_constraints")
+                .set("constraint_name", name)
+                .set("table_name", table.name())
+                .set("constraint_type", getKeywords());
+        if (condition != null) {
+            row.set("conbin", Definitions.createPrinter(table).print(condition));
+            return;
+        }
+        for (int i = 0; i < columns.size(); i++) {
+            rows.addRow("information_schema.key_column_usage")
+                    .set("constraint_name", name)
+                    .set("table_name", table.name())
+                    .set("column_name", table.columns().get(columns.get(i)).name())
+                    .set("ordinal_position", i + 1)
+                    .set("position_in_unique_constraint", foreignKey == null ? null : i + 1);
+        }
+        if (foreignKey != null) {
+            Table parent = catalog.getTable(foreignKey.parentTableId());
+            row.set("confrelid", parent.id())
+                    .set("confkey", RelationDescriber.toAttributeNumbers(parent.primaryKey()))
+                    .set("confupdtype", "a")
+                    .set("confdeltype", isCascade() ? "c" : "a")
+                    .set("confmatchtype", "s");
+            rows.addRow("information_schema.referential_constraints")
+                    .set("constraint_name", name)
+                    .set("unique_constraint_name", parent.primaryKeyName())
+                    .set("update_rule", "NO ACTION")
+                    .set("delete_rule", isCascade() ? "CASCADE" : "NO ACTION");
+        }
+    }
+
+    private boolean isCascade() {
+        return foreignKey != null && foreignKey.onDelete() == ForeignKey.DeleteAction.CASCADE;
+    }
+
+    private String getKeywords() {
+        return kind.name().replace('_', ' ');
+    }
+
+    private static String printColumns(Table table, List<Integer> ordinals) {
+        return Definitions.createPrinter(table).printKeys(Lists.transform(ordinals, SortKey::ascending));
+    }
+}

@@ -1,0 +1,208 @@
+package io.lockstep.sql.system;
+
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.ForeignKey;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Describes tables, views, indexes and sequences, and their columns. */
+final class RelationDescriber {
+    private static final int DEFAULT_FRACTION_DIGITS = 6;
+
+    private final Catalog catalog;
+    private final SystemRows rows;
+    private final @Nullable String owner;
+    private final Set<Integer> indexedIds;
+    private final Set<Integer> referencedIds;
+
+    RelationDescriber(Catalog catalog, SystemRows rows) {
+        this.catalog = catalog;
+        this.rows = rows;
+        owner = DatabaseDescriber.getRoleNames(catalog).get(DatabaseDescriber.OWNER_OID);
+        indexedIds = catalog.getAllIndexes().stream().map(Index::relationId).collect(Collectors.toSet());
+        referencedIds = catalog.tables().stream()
+                .flatMap(table -> table.foreignKeys().stream())
+                .map(ForeignKey::parentTableId)
+                .collect(Collectors.toSet());
+    }
+
+    void describe() {
+        catalog.tables().forEach(this::describeTable);
+        catalog.views().forEach(this::describeView);
+        catalog.getAllIndexes().forEach(this::describeIndex);
+        catalog.sequences().forEach(this::describeSequence);
+    }
+
+    private void describeTable(Table table) {
+        // PostgreSQL enforces foreign keys with triggers, and psql looks for them only if a table has triggers.
+        boolean hasTriggers = !table.foreignKeys().isEmpty() || referencedIds.contains(table.id());
+        addClass(table, "r")
+                .set("relam", DatabaseDescriber.HEAP_METHOD_OID)
+                .set("relnatts", table.columns().size())
+                .set("relchecks", table.checks().size())
+                .set("relhastriggers", hasTriggers);
+        rows.addRow("pg_tables")
+                .set("tablename", table.name())
+                .set("tableowner", owner)
+                .set("hasindexes", indexedIds.contains(table.id()))
+                .set("hastriggers", hasTriggers);
+        rows.addRow("information_schema.tables").set("table_name", table.name()).set("table_type", "BASE TABLE");
+        table.getVisibleColumns().forEach(ordinal -> describeColumn(table, ordinal));
+    }
+
+    private void describeColumn(Table table, int ordinal) {
+        TableColumn column = table.columns().get(ordinal);
+        String defaultText = Definitions.printDefault(catalog, table, ordinal);
+        SystemRows.Row attribute = addAttribute(table, ordinal, column.name(), column.type())
+                .set("attnotnull", column.isNotNull())
+                .set("atthasdef", defaultText != null)
+                .set("atthasmissing", column.missingValue() != null);
+        SystemRows.Row standardColumn = rows.addRow("information_schema.columns")
+                .set("table_name", table.name())
+                .set("column_name", column.name())
+                .set("ordinal_position", ordinal + 1)
+                .set("column_default", defaultText)
+                .set("is_nullable", column.isNotNull() ? "NO" : "YES");
+        describeType(standardColumn, column.type());
+        if (defaultText != null) {
+            rows.addRow("pg_attrdef")
+                    .set("adrelid", table.id())
+                    .set("adnum", ordinal + 1)
+                    .set("adbin", defaultText);
+        }
+        boolean isAlways = column.identity() == TableColumn.Identity.ALWAYS;
+        if (isAlways || column.identity() == TableColumn.Identity.BY_DEFAULT) {
+            attribute.set("attidentity", isAlways ? "a" : "d");
+            standardColumn.set("is_identity", "YES").set("identity_generation", isAlways ? "ALWAYS" : "BY DEFAULT");
+        }
+    }
+
+    private static void describeType(SystemRows.Row column, SqlType type) {
+        column.set("data_type", type.isArray() ? "ARRAY" : type.kind().displayName())
+                .set("udt_name", DatabaseDescriber.getTypeName(type));
+        if (type.isInteger()) {
+            column.set("numeric_precision", type.length() * Byte.SIZE).set("numeric_scale", 0);
+        } else if (type.isFloatingPoint()) {
+            column.set("numeric_precision", type.is(TypeKind.REAL) ? Float.PRECISION : Double.PRECISION);
+        } else if (type.category() == 'D' || type.category() == 'T') {
+            column.set(
+                    "datetime_precision",
+                    type.is(TypeKind.DATE) ? 0 : type.typmod() < 0 ? DEFAULT_FRACTION_DIGITS : type.typmod());
+        } else if (type.is(TypeKind.NUMERIC) && type.typmod() >= 0) {
+            column.set("numeric_precision", type.precision()).set("numeric_scale", type.scale());
+        } else if (type.isString() && type.typmod() >= 0) {
+            column.set("character_maximum_length", type.maxLength());
+        }
+    }
+
+    private void describeView(View view) {
+        addClass(view, "m")
+                .set("relam", DatabaseDescriber.HEAP_METHOD_OID)
+                .set("relnatts", view.columns().size())
+                .set("reloptions", view.isFlat() ? List.of("join_strategy=flat") : null);
+        rows.addRow("pg_matviews")
+                .set("matviewname", view.name())
+                .set("matviewowner", owner)
+                .set("hasindexes", indexedIds.contains(view.id()))
+                .set("definition", view.sql());
+        for (int i = 0; i < view.columns().size(); i++) {
+            addAttribute(
+                    view, i, view.columns().get(i).name(), view.columns().get(i).type());
+        }
+    }
+
+    private void describeIndex(Index index) {
+        int keyCount = index.keys().size();
+        Table table = catalog.findTable(index.relationId());
+        addClass(index, "i").set("relam", DatabaseDescriber.BTREE_METHOD_OID).set("relnatts", keyCount);
+        rows.addRow("pg_index")
+                .set("indexrelid", index.id())
+                .set("indrelid", index.relationId())
+                .set("indnatts", keyCount)
+                .set("indnkeyatts", keyCount)
+                .set("indisunique", index.isUnique())
+                .set(
+                        "indisprimary",
+                        table != null
+                                && table.hasPrimaryKey()
+                                && table.primaryKeyName().equals(index.name()))
+                .set("indkey", toAttributeNumbers(index.getColumns()))
+                .set(
+                        "indoption",
+                        index.keys().stream()
+                                .map(key -> (key.descending() ? 1L : 0L) | (key.nullsFirst() ? 2L : 0L))
+                                .toList());
+        rows.addRow("pg_indexes")
+                .set("tablename", Definitions.getRelationName(catalog, index))
+                .set("indexname", index.name())
+                .set("indexdef", Definitions.printIndex(catalog, index));
+        for (ResultColumn column : catalog.getColumns(index.relationId())) {
+            int position = index.getColumns().indexOf(column.attributeNumber() - 1);
+            if (position >= 0) {
+                addAttribute(index, position, column.name(), column.type());
+            }
+        }
+    }
+
+    private void describeSequence(Sequence sequence) {
+        addClass(sequence, "S");
+        rows.addRow("pg_sequence")
+                .set("seqrelid", sequence.id())
+                .set("seqtypid", sequence.type().oid())
+                .set("seqstart", sequence.start())
+                .set("seqincrement", sequence.increment())
+                .set("seqmin", sequence.minValue())
+                .set("seqmax", sequence.maxValue());
+        if (sequence.ownerTableId() == 0
+                || catalog.getTable(sequence.ownerTableId())
+                                .columns()
+                                .get(sequence.ownerColumn())
+                                .identity()
+                        == TableColumn.Identity.SERIAL) {
+            rows.addRow("information_schema.sequences")
+                    .set("sequence_name", sequence.name())
+                    .set("data_type", sequence.type().toString())
+                    .set("numeric_precision", sequence.type().length() * Byte.SIZE)
+                    .set("start_value", Long.toString(sequence.start()))
+                    .set("minimum_value", Long.toString(sequence.minValue()))
+                    .set("maximum_value", Long.toString(sequence.maxValue()))
+                    .set("increment", Long.toString(sequence.increment()));
+        }
+    }
+
+    static List<Long> toAttributeNumbers(List<Integer> ordinals) {
+        return ordinals.stream().map(ordinal -> ordinal + 1L).toList();
+    }
+
+    private SystemRows.Row addClass(CatalogObject relation, String kind) {
+        return rows.addRow("pg_class")
+                .set("oid", relation.id())
+                .set("relname", relation.name())
+                .set("relkind", kind)
+                .set("relhasindex", indexedIds.contains(relation.id()));
+    }
+
+    private SystemRows.Row addAttribute(CatalogObject relation, int ordinal, String name, SqlType type) {
+        return rows.addRow("pg_attribute")
+                .set("attrelid", relation.id())
+                .set("attname", name)
+                .set("attnum", ordinal + 1)
+                .set("atttypid", type.oid())
+                .set("attlen", type.length())
+                .set("atttypmod", type.typmod())
+                .set("attndims", type.isArray() ? 1 : 0)
+                .set("attstorage", DatabaseDescriber.getStorage(type))
+                .set("attcollation", DatabaseDescriber.getCollation(type));
+    }
+}
