@@ -116,7 +116,10 @@ final class ClusterFeed {
         if (schemaChanged) {
             schemaChangeNanos = loop.nowNanos();
         }
-        if (updateParents() || schemaChanged) {
+        boolean treeChanged =
+                metadata.controller().leaderId() != previous.controller().leaderId()
+                        || !metadata.nodes().equals(previous.nodes());
+        if ((treeChanged && updateParents()) || schemaChanged) {
             scheduleHeartbeat(0);
         }
     }

@@ -12,7 +12,6 @@ import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.CatalogChange;
 import java.util.UUID;
 
 /** Runs each {@link ControllerCommand} once, and records its outcome in the same log entry as its effects. */
@@ -46,7 +45,8 @@ final class CommandExecutor {
         }
         try {
             switch (command) {
-                case ControllerCommand.ChangeCatalog(CatalogChange change) -> builds.startChange(requestId, change);
+                case ControllerCommand.ChangeCatalog request ->
+                    builds.startChange(requestId, request.change(), request.expectedNextId());
                 case ControllerCommand.Rebuild(int relationId) -> builds.startRelationRebuild(requestId, relationId);
                 default -> draft.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
             }
@@ -77,6 +77,9 @@ final class CommandExecutor {
             case ControllerCommand.Cancel(UUID requestId) -> builds.cancel(requestId);
             case ControllerCommand.AlterSystem(String name, String value) ->
                 SystemAlteration.apply(draft.metadata(), name, value);
+            case ControllerCommand.SetSequenceCallCount(int sequenceId, long callCount) ->
+                draft.put(new LedgerRecord.Counter(
+                        draft.metadata().catalog().getSequence(sequenceId).id(), callCount));
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
                 draft.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
             case ControllerCommand.ReleaseSession(long sessionId) ->

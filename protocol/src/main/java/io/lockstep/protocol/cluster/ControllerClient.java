@@ -12,6 +12,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import java.util.List;
 import java.util.UUID;
@@ -47,7 +48,16 @@ public final class ControllerClient {
      * @return cancels the build: {@code onError} then gets 57014, unless the change had already taken effect
      */
     public Cancellable changeCatalog(CatalogChange change, LongConsumer onEffective, Consumer<SqlError> onError) {
-        return execute(new ControllerCommand.ChangeCatalog(change), onEffective, onError);
+        return execute(new ControllerCommand.ChangeCatalog(change, null), onEffective, onError);
+    }
+
+    /**
+     * Applies a batch whose later changes name the objects that earlier ones create. Fails with 40001 if those objects
+     * would no longer get the ids that they get in {@code base}.
+     */
+    public Cancellable changeCatalog(
+            CatalogChange change, Catalog base, LongConsumer onEffective, Consumer<SqlError> onError) {
+        return execute(new ControllerCommand.ChangeCatalog(change, base.nextId()), onEffective, onError);
     }
 
     /** Rebuilds every dataflow of a view or table online. Completes and cancels like {@link #changeCatalog}. */
@@ -67,6 +77,11 @@ public final class ControllerClient {
     public void allocateSequenceRange(
             int sequenceId, long minimumCallCount, int count, LongConsumer onAllocated, Consumer<SqlError> onError) {
         execute(new ControllerCommand.AllocateSequenceRange(sequenceId, minimumCallCount, count), onAllocated, onError);
+    }
+
+    /** Sets where the next range of a sequence starts, as {@code setval} does. */
+    public void setSequenceCallCount(int sequenceId, long callCount, Runnable onDone, Consumer<SqlError> onError) {
+        execute(new ControllerCommand.SetSequenceCallCount(sequenceId, callCount), _ -> onDone.run(), onError);
     }
 
     /**

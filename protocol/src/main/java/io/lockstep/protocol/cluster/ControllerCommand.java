@@ -2,10 +2,11 @@ package io.lockstep.protocol.cluster;
 
 import io.lockstep.sql.catalog.CatalogChange;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the controller's state. {@link ControllerClient} documents each one. */
 public sealed interface ControllerCommand {
-    record ChangeCatalog(CatalogChange change) implements ControllerCommand {}
+    record ChangeCatalog(CatalogChange change, @Nullable Integer expectedNextId) implements ControllerCommand {}
 
     record Rebuild(int relationId) implements ControllerCommand {}
 
@@ -14,6 +15,8 @@ public sealed interface ControllerCommand {
     record AlterSystem(String name, String value) implements ControllerCommand {}
 
     record AllocateSequenceRange(int sequenceId, long minimumCallCount, int count) implements ControllerCommand {}
+
+    record SetSequenceCallCount(int sequenceId, long callCount) implements ControllerCommand {}
 
     record TryLock(long sessionId, String key, boolean shared) implements ControllerCommand {}
 

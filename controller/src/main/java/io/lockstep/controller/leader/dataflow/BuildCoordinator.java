@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,9 +54,12 @@ public final class BuildCoordinator {
         this.readableTimer = new ConditionTimer(draft);
     }
 
-    public void startChange(UUID requestId, CatalogChange change) {
+    public void startChange(UUID requestId, CatalogChange change, @Nullable Integer expectedNextId) {
         checkBuildLimit();
         Catalog catalog = metadata.catalog();
+        if (expectedNextId != null && expectedNextId != catalog.nextId()) {
+            throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
+        }
         int idCount = catalog.apply(change).nextId() - catalog.nextId();
         metadata.setCatalog(catalog.reserveIds(idCount));
         advanceBuild(new Build(requestId, change, catalog.nextId(), List.of(), List.of(), 0));

@@ -1,0 +1,271 @@
+package io.lockstep.controller;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ControllerClient;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.replication.RaftHost;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.SqlType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Production controllers and feeds in the simulator, with fake shards and dataflow replicas that tests can steer. */
+final class ControllerCluster {
+    static final List<Role> ALL_ROLES = List.of(Role.values());
+    static final ClusterSettings SETTINGS = new ClusterSettings(12, 3, 1, ClusterSettings.AUTOMATIC, 1, 2, 20);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    record Member(ControllerHost host, ControllerClient client, FakeShards shards) {
+        ClusterView view() {
+            return host.clusterView();
+        }
+    }
+
+    /** The eventual result of one client call. */
+    static final class Result<T> {
+        @Nullable
+        T value;
+
+        @Nullable
+        SqlError error;
+
+        boolean isDone() {
+            return value != null || error != null;
+        }
+    }
+
+    @FunctionalInterface
+    interface ClientCall<T> {
+        void start(ControllerClient client, Consumer<T> onValue, Consumer<SqlError> onError);
+    }
+
+    final Simulation simulation;
+    final NavigableMap<Integer, Member> members = new TreeMap<>();
+    Predicate<Dataflow> isScanning = _ -> false;
+    Predicate<Dataflow> hasFailed = _ -> false;
+
+    private final ClusterBootstrap bootstrap;
+    private final IntFunction<List<Role>> rolesByNodeId;
+    private final Map<Long, Cut> observedCuts = new HashMap<>();
+
+    ControllerCluster(long seed, int nodeCount) {
+        this(seed, nodeCount, SETTINGS, _ -> ALL_ROLES);
+    }
+
+    ControllerCluster(long seed, int nodeCount, ClusterSettings settings, IntFunction<List<Role>> rolesByNodeId) {
+        this.simulation = new Simulation(seed);
+        this.bootstrap = new ClusterBootstrap(List.of(0, 1, 2), nodeCount, settings, Catalog.EMPTY);
+        this.rolesByNodeId = rolesByNodeId;
+        IntStream.range(0, nodeCount).forEach(this::startNode);
+        runUntil(() -> members.size() == nodeCount);
+        awaitStable();
+    }
+
+    void startNode(int nodeId) {
+        NodeRuntime runtime = simulation.node(nodeId).start(1);
+        String address = "host" + nodeId + ":1";
+        NodeDescriptor descriptor =
+                new NodeDescriptor(nodeId, rolesByNodeId.apply(nodeId), "zone" + nodeId % 3, address, address, address);
+        ReplicationHost replication = RaftHost.open(
+                runtime,
+                Service.REPLICATION.addressOn(nodeId).endpointId(),
+                ReplicationOptions.forMemoryBudget(1 << 20));
+        ControllerHost.start(runtime, replication, bootstrap, descriptor, host -> {
+            ClusterView view = host.clusterView();
+            host.statusReporter().addProgressSource(() -> listProgress(nodeId, view));
+            view.addCutListener(runtime.loop(0), () -> checkCut(view));
+            members.put(
+                    nodeId,
+                    new Member(
+                            host, new ControllerClient(runtime, 0, view), new FakeShards(runtime, replication, host)));
+        });
+    }
+
+    void crashNode(int nodeId) {
+        simulation.node(nodeId).crash();
+        members.remove(nodeId);
+    }
+
+    Member getMember(int nodeId) {
+        return requireNonNull(members.get(nodeId));
+    }
+
+    ClusterMetadata getMetadata() {
+        return members.firstEntry().getValue().view().metadata();
+    }
+
+    Cut getLatestCut() {
+        return members.firstEntry().getValue().view().latestCut();
+    }
+
+    int getLeaderId() {
+        return getMetadata().controller().leaderId();
+    }
+
+    List<Dataflow> listDataflows(Dataflow.State state) {
+        return getMetadata().dataflows().values().stream()
+                .filter(dataflow -> dataflow.state() == state)
+                .toList();
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        long deadlineNanos = simulation.nowNanos() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(simulation.nowNanos())
+                    .as(() -> "time; metadata: " + (members.isEmpty() ? "none" : getMetadata()))
+                    .isLessThan(deadlineNanos);
+            simulation.runFor(Duration.ofMillis(1));
+        }
+    }
+
+    /** Waits until the running nodes are up, no replica moves and every shard has a running leader. */
+    void awaitStable() {
+        runUntil(() ->
+                members.values().stream().allMatch(member -> member.host().isCaughtUp())
+                        && getMetadata().nodes().values().stream()
+                                .allMatch(node -> (node.liveness() == ClusterNode.Liveness.UP)
+                                        == members.containsKey(node.nodeId()))
+                        && Iterables.all(
+                                getMetadata().listGroups(),
+                                group -> !group.isMoving() && members.containsKey(group.leaderId())));
+    }
+
+    /** Proposes one entry to {@code shardId} and returns its index, or 0 if the shard has no leader. */
+    long write(int shardId) {
+        return getMetadata().shards().get(shardId).hostNodeIds().stream()
+                .filter(members::containsKey)
+                .mapToLong(nodeId -> getMember(nodeId).shards().tryWrite(shardId))
+                .max()
+                .orElse(0);
+    }
+
+    void awaitCovered(int shardId, long index) {
+        assertThat(index).isPositive();
+        runUntil(() -> members.values().stream()
+                .allMatch(member -> member.view().latestCut().covers(shardId, index)));
+    }
+
+    <T> Result<T> startCall(int nodeId, ClientCall<T> call) {
+        Result<T> result = new Result<>();
+        call.start(getMember(nodeId).client(), value -> result.value = value, error -> result.error = error);
+        return result;
+    }
+
+    <T> T awaitValue(Result<T> result) {
+        runUntil(result::isDone);
+        assertThat(result.error).isNull();
+        return requireNonNull(result.value);
+    }
+
+    SqlError awaitError(Result<?> result) {
+        runUntil(result::isDone);
+        assertThat(result.value).isNull();
+        return requireNonNull(result.error);
+    }
+
+    <T> T call(ClientCall<T> call) {
+        return awaitValue(startCall(members.firstKey(), call));
+    }
+
+    Result<Long> startChange(CatalogChange change) {
+        return startCall(
+                members.lastKey(),
+                (client, onValue, onError) -> client.changeCatalog(change, onValue::accept, onError));
+    }
+
+    Result<Boolean> startAlterSystem(String name, int value) {
+        return startCall(
+                members.firstKey(),
+                (client, onValue, onError) ->
+                        client.alterSystem(name, "" + value, () -> onValue.accept(true), onError));
+    }
+
+    Table createTable(String name) {
+        Table table = Table.of(0, name, List.of(TableColumn.of("id", SqlType.BIGINT, true)), List.of(0));
+        awaitValue(startChange(new CatalogChange.CreateTable(table, List.of())));
+        return requireNonNull(getMetadata().catalog().findTable(name));
+    }
+
+    View createView(String name, Plan plan) {
+        awaitValue(startChange(defineView(name, plan)));
+        return requireNonNull(getMetadata().catalog().findView(name));
+    }
+
+    static CatalogChange defineView(String name, Plan plan) {
+        return new CatalogChange.CreateView(
+                new View(0, name, List.of(ResultColumn.of("id", SqlType.BIGINT)), plan, "", false));
+    }
+
+    /** One cut number must have one meaning on every node, and its metadata must be visible first. */
+    private void checkCut(ClusterView view) {
+        Cut cut = view.latestCut();
+        Cut first = observedCuts.computeIfAbsent(cut.number(), _ -> cut);
+        checkState(
+                Arrays.equals(cut.indexes(), first.indexes()) && Arrays.equals(cut.terms(), first.terms()),
+                "cut %s differs between nodes",
+                cut.number());
+        checkState(
+                view.metadata().catalog().version() >= cut.catalogVersion(),
+                "cut %s precedes its catalog",
+                cut.number());
+        Cut previous = observedCuts.getOrDefault(cut.number() - 1, cut);
+        for (int shardId = 0; shardId < cut.shardCount(); shardId++) {
+            checkState(cut.covers(shardId, previous.index(shardId)), "cut %s lowers shard %s", cut.number(), shardId);
+        }
+    }
+
+    private List<ReplicaProgress> listProgress(int nodeId, ClusterView view) {
+        List<ReplicaProgress> replicas = new ArrayList<>();
+        for (Dataflow dataflow : view.metadata().dataflows().values()) {
+            long cutNumber = isScanning.test(dataflow)
+                    ? ReplicaProgress.NO_CUT
+                    : view.latestCut().number();
+            String failure = hasFailed.test(dataflow) ? "injected failure" : null;
+            for (Role role : List.of(Role.PROJECTOR, Role.VIEW)) {
+                for (int partition = 0; partition < dataflow.getNodeIds(role).size(); partition++) {
+                    if (dataflow.getNodeIds(role).get(partition).contains(nodeId)) {
+                        replicas.add(new ReplicaProgress(
+                                dataflow.id(), role, partition, cutNumber, cutNumber, 0, 0, failure));
+                    }
+                }
+            }
+        }
+        return replicas;
+    }
+}

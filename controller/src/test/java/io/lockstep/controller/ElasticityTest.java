@@ -1,0 +1,138 @@
+package io.lockstep.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.plan.Plans;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ElasticityTest {
+    @Test
+    void replicasSpanZonesAndLeadersAreSpread() {
+        ControllerCluster cluster = new ControllerCluster(1, 6);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        List<GroupPlacement> shards = cluster.getMetadata().shards();
+        assertThat(shards)
+                .allSatisfy(shard ->
+                        assertThat(shard.voters().stream().map(id -> id % 3)).containsExactlyInAnyOrder(0, 1, 2));
+        for (int nodeId = 0; nodeId < 6; nodeId++) {
+            assertThat(countShardReplicas(cluster, nodeId)).isEqualTo(6);
+            assertThat(Collections.frequency(Lists.transform(shards, GroupPlacement::leaderId), nodeId))
+                    .isEqualTo(2);
+        }
+    }
+
+    @Test
+    void addedNodeTakesWorkAndDrainedLeaderIsRemoved() {
+        ControllerCluster cluster = new ControllerCluster(2, 3);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        int oldId = cluster.getLeaderId();
+        int newId = oldId + 3;
+        assertThat(cluster.awaitError(cluster.startAlterSystem("drain_node", oldId))
+                        .message())
+                .contains("2 would remain");
+
+        cluster.startNode(newId);
+        cluster.runUntil(() -> countShardReplicas(cluster, newId) == 6
+                && cluster.getMetadata().listHostedRoles(newId).contains(Role.VIEW));
+        assertThat(cluster.awaitError(cluster.startAlterSystem("remove_node", oldId))
+                        .message())
+                .contains("still hosts");
+
+        cluster.awaitValue(cluster.startAlterSystem("drain_node", oldId));
+        cluster.runUntil(() -> cluster.getMetadata().listHostedRoles(oldId).isEmpty());
+        cluster.crashNode(oldId);
+        cluster.awaitStable();
+        cluster.awaitValue(cluster.startAlterSystem("remove_node", oldId));
+
+        List<Integer> remainingIds = List.copyOf(cluster.members.keySet());
+        remainingIds.forEach(cluster::crashNode);
+        remainingIds.forEach(cluster::startNode);
+        cluster.runUntil(() -> cluster.members.size() == 3);
+        cluster.createTable("after_restart");
+        assertThat(cluster.getMetadata().nodes()).containsOnlyKeys(remainingIds);
+    }
+
+    @Test
+    void deadNodeIsReplacedOnlyAfterTheTimeoutAndTakesWorkAgainWhenItReturns() {
+        ControllerCluster cluster = new ControllerCluster(3, 4);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        cluster.crashNode(1);
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        assertThat(cluster.getMetadata().isLive(1)).isFalse();
+        assertThat(countShardReplicas(cluster, 1)).isEqualTo(12);
+
+        cluster.runUntil(() -> cluster.getMetadata().listHostedRoles(1).isEmpty());
+        assertThat(cluster.getMetadata().listGroups())
+                .allSatisfy(group -> assertThat(group.voters()).containsExactly(0, 2, 3));
+
+        cluster.startNode(1);
+        cluster.runUntil(() -> countShardReplicas(cluster, 1) == 12);
+        cluster.awaitStable();
+    }
+
+    @Test
+    void partitionAndReplicaCountsChangeOnline() {
+        ControllerCluster cluster = new ControllerCluster(4, 6);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        cluster.awaitValue(cluster.startAlterSystem("view_partitions", 3));
+        cluster.awaitValue(cluster.startAlterSystem("projector_partitions", 2));
+        cluster.runUntil(() -> getActiveDataflow(cluster).projectorNodeIds().size() == 2);
+        Dataflow repartitioned = getActiveDataflow(cluster);
+        assertThat(Iterables.concat(repartitioned.viewNodeIds())).containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
+
+        cluster.awaitValue(cluster.startAlterSystem("view_replicas", 3));
+        cluster.runUntil(
+                () -> getActiveDataflow(cluster).viewNodeIds().stream().allMatch(nodeIds -> nodeIds.size() == 3));
+        assertThat(getActiveDataflow(cluster).id()).isEqualTo(repartitioned.id());
+    }
+
+    @Test
+    void lostViewPartitionIsRebuiltOnOtherNodes() {
+        ClusterSettings settings = new ClusterSettings(2, 3, 2, 2, 1, 2, 300);
+        ControllerCluster cluster = new ControllerCluster(
+                5,
+                7,
+                settings,
+                id -> id < 3 ? List.of(Role.CONTROLLER, Role.SHARD, Role.PROJECTOR) : List.of(Role.VIEW));
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        Dataflow lost = getActiveDataflow(cluster);
+        cluster.isScanning = dataflow -> dataflow.id() == lost.id();
+        lost.viewNodeIds().getFirst().forEach(cluster::crashNode);
+        cluster.runUntil(() -> getActiveDataflow(cluster).id() != lost.id());
+        assertThat(getActiveDataflow(cluster).viewNodeIds())
+                .containsExactly(lost.viewNodeIds().get(1), lost.viewNodeIds().get(1));
+    }
+
+    @Test
+    void invalidSettingsAreRefused() {
+        ControllerCluster cluster = new ControllerCluster(6, 3);
+        assertThat(cluster.awaitError(cluster.startAlterSystem("view_partitions", 0))
+                        .message())
+                .contains("between 1 and");
+        assertThat(cluster.awaitError(cluster.startAlterSystem("shards", 8)).message())
+                .contains("cannot be changed");
+        assertThat(cluster.awaitError(cluster.startAlterSystem("work_mem", 8)).message())
+                .contains("unrecognized");
+        assertThat(cluster.awaitError(cluster.startAlterSystem("drain_node", 8)).message())
+                .contains("does not exist");
+    }
+
+    private static Dataflow getActiveDataflow(ControllerCluster cluster) {
+        return Iterables.getOnlyElement(cluster.listDataflows(Dataflow.State.ACTIVE));
+    }
+
+    private static long countShardReplicas(ControllerCluster cluster, int nodeId) {
+        return cluster.getMetadata().shards().stream()
+                .filter(shard -> shard.voters().contains(nodeId))
+                .count();
+    }
+}

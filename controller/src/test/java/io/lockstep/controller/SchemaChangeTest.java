@@ -1,0 +1,154 @@
+package io.lockstep.controller;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.lockstep.controller.ControllerCluster.Result;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.Dataflow.State;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchemaChangeTest {
+    private final ControllerCluster cluster = new ControllerCluster(1, 4);
+    private final Table table = cluster.createTable("t");
+
+    @Test
+    void viewStaysHiddenUntilBuiltAndSurvivesControllerFailover() {
+        Result<Long> creation = startStalledBuild();
+        cluster.crashNode(cluster.getLeaderId());
+        cluster.simulation.runFor(Duration.ofSeconds(18));
+        cluster.createTable("created_meanwhile");
+        assertThat(creation.isDone()).isFalse();
+        assertThat(cluster.getMetadata().catalog().findView("v")).isNull();
+
+        cluster.isScanning = _ -> false;
+        long cutNumber = cluster.awaitValue(creation);
+        for (ControllerCluster.Member member : cluster.members.values()) {
+            ClusterMetadata metadata = member.view().metadata();
+            int viewId = requireNonNull(metadata.catalog().findView("v")).id();
+            assertThat(metadata.findReadableDataflow(viewId, cutNumber)).isNotNull();
+            assertThat(metadata.findReadableDataflow(
+                            viewId, member.view().latestCut().number()))
+                    .isNotNull();
+        }
+    }
+
+    @Test
+    void firstIndexReplacesTheImplicitOneAtOneCut() {
+        View view = cluster.createView("v", Plans.scanTable(table));
+        long startNanos = cluster.simulation.nowNanos();
+        cluster.awaitValue(cluster.startChange(new CatalogChange.CreateIndex(
+                new Index(0, "i", view.id(), List.of(SortKey.ascending(0)), false, false))));
+        assertThat(cluster.simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(50));
+        assertThat(getOnlyDataflow(State.RETIRED).retiredAtCut())
+                .isEqualTo(getOnlyDataflow(State.ACTIVE).activeFromCut());
+        cluster.runUntil(() -> cluster.getMetadata().dataflows().size() == 1);
+    }
+
+    @Test
+    void truncateSwapsAllDependentsAndRenameRebuildsNothing() {
+        View inner = cluster.createView("inner", Plans.scanTable(table));
+        cluster.createView("outer", Plans.scanView(inner));
+        cluster.createView("unrelated", Plans.scanTable(cluster.createTable("other")));
+        cluster.awaitValue(cluster.startChange(new CatalogChange.Rename(inner.id(), "renamed")));
+        cluster.awaitValue(cluster.startChange(new CatalogChange.AlterTable(table, List.of())));
+        assertThat(cluster.getMetadata().dataflows()).hasSize(3);
+
+        cluster.awaitValue(cluster.startChange(new CatalogChange.TruncateTable(table.id(), 0)));
+        long swapCut = cluster.listDataflows(State.RETIRED).getFirst().retiredAtCut();
+        assertThat(cluster.listDataflows(State.RETIRED))
+                .extracting(Dataflow::retiredAtCut)
+                .containsExactly(swapCut, swapCut);
+        assertThat(cluster.listDataflows(State.ACTIVE))
+                .filteredOn(dataflow -> dataflow.activeFromCut() == swapCut)
+                .extracting(dataflow -> dataflow.definition().relationName())
+                .containsExactly("renamed", "outer");
+    }
+
+    @Test
+    void buildFailsWhenItsTableIsDropped() {
+        Result<Long> creation = startStalledBuild();
+        cluster.awaitValue(cluster.startChange(new CatalogChange.Drop(table.id())));
+        assertThat(cluster.awaitError(creation).sqlState()).isEqualTo(SqlState.UNDEFINED_TABLE);
+        cluster.runUntil(() -> cluster.getMetadata().dataflows().isEmpty());
+    }
+
+    @Test
+    void cancelledRebuildKeepsTheActiveDataflow() {
+        View view = cluster.createView("v", Plans.scanTable(table));
+        long activeId = getOnlyDataflow(State.ACTIVE).id();
+        cluster.isScanning = dataflow -> dataflow.id() != activeId;
+        Result<Long> rebuild = cluster.startCall(
+                3,
+                (client, onValue, onError) -> cluster.simulation.schedule(
+                        SECONDS.toNanos(1), client.rebuild(view.id(), onValue::accept, onError)::cancel));
+        assertThat(cluster.awaitError(rebuild).sqlState()).isEqualTo(SqlState.QUERY_CANCELED);
+        cluster.runUntil(() -> cluster.getMetadata().dataflows().size() == 1);
+        assertThat(getOnlyDataflow(State.ACTIVE).id()).isEqualTo(activeId);
+    }
+
+    @Test
+    void failedDataflowIsRebuiltAndFailedBuildIsRestarted() {
+        cluster.createView("v", Plans.scanTable(table));
+        long failedId = getOnlyDataflow(State.ACTIVE).id();
+        cluster.hasFailed = dataflow -> dataflow.id() <= failedId + 1;
+        cluster.runUntil(() -> getOnlyDataflow(State.ACTIVE).id() != failedId);
+        assertThat(getOnlyDataflow(State.ACTIVE).id()).isEqualTo(failedId + 2);
+    }
+
+    @Test
+    void buildHoldsTheRetainedCut() {
+        startStalledBuild();
+        cluster.awaitCovered(0, cluster.write(0));
+        cluster.simulation.runFor(Duration.ofSeconds(90));
+        assertThat(cluster.getMetadata().retainedCut().number())
+                .isEqualTo(
+                        getOnlyDataflow(State.BUILDING).definition().startCut().number())
+                .isLessThan(cluster.getLatestCut().number());
+    }
+
+    @Test
+    void locksAndChangeFeedsAreReleasedWhenTheirNodeRestarts() {
+        assertThat(tryLock(3, true)).isTrue();
+        assertThat(tryLock(0, true)).isTrue();
+        assertThat(tryLock(0, false)).isFalse();
+        long feedId = cluster.<Long>awaitValue(cluster.startCall(
+                3, (client, onValue, onError) -> client.openChangeFeed(1, table.id(), -1, onValue::accept, onError)));
+        cluster.runUntil(() -> cluster.getMetadata().dataflows().containsKey(feedId));
+
+        cluster.crashNode(3);
+        cluster.startNode(3);
+        cluster.runUntil(() -> cluster.getMetadata().dataflows().isEmpty());
+        assertThat(tryLock(0, false)).isTrue();
+        assertThat(tryLock(1, true)).isFalse();
+    }
+
+    private boolean tryLock(int nodeId, boolean shared) {
+        return cluster.<Boolean>awaitValue(cluster.startCall(
+                nodeId, (client, onValue, onError) -> client.tryLock(1, "key", shared, onValue, onError)));
+    }
+
+    private Result<Long> startStalledBuild() {
+        cluster.isScanning = _ -> true;
+        Result<Long> creation = cluster.startChange(ControllerCluster.defineView("v", Plans.scanTable(table)));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        return creation;
+    }
+
+    private Dataflow getOnlyDataflow(State state) {
+        return Iterables.getOnlyElement(cluster.listDataflows(state));
+    }
+}
