@@ -24,7 +24,7 @@ final class Factoriser {
     }
 
     private static Factorisation factoriseFor(Plan plan, BitSet flatColumns, List<Expression> required) {
-        Factorisation result = factoriseNode(plan, addColumns(flatColumns, required));
+        Factorisation result = factoriseNode(plan, Expressions.addReferencedColumns(flatColumns, required));
         boolean isUsable = !result.joins().isEmpty()
                 && result.columns().stream().allMatch(column -> countNodes(column) <= MAX_EXPRESSION_NODES)
                 && result.resolve(required).stream().allMatch(result::canEvaluateOnSpine);
@@ -38,8 +38,8 @@ final class Factoriser {
                 List<Expression> flatExpressions = flatColumns.stream()
                         .mapToObj(project.expressions()::get)
                         .toList();
-                Factorisation input =
-                        factoriseFor(project.input(), addColumns(new BitSet(), flatExpressions), List.of());
+                Factorisation input = factoriseFor(
+                        project.input(), Expressions.addReferencedColumns(new BitSet(), flatExpressions), List.of());
                 yield input.withColumns(input.resolve(project.expressions()));
             }
             case Plan.Filter filter -> {
@@ -57,7 +57,7 @@ final class Factoriser {
     private static Factorisation factoriseJoin(Plan.Join join, BitSet flatColumns) {
         int leftWidth = join.left().types().size();
         List<Expression> outputs = replaceRightKeys(join);
-        BitSet flatInputs = addColumns(
+        BitSet flatInputs = Expressions.addReferencedColumns(
                 new BitSet(), flatColumns.stream().mapToObj(outputs::get).toList());
         boolean isToUniqueKey = UniqueKeys.isUnique(join.right(), join.rightKeys());
         boolean canDefer = isToUniqueKey
@@ -68,7 +68,8 @@ final class Factoriser {
         if (result == null) {
             result = joinIntoSpine(join, flatInputs);
             if (isToUniqueKey) {
-                result = deferOtherRightColumns(result, join, addColumns(flatInputs, List.of(join.residual())));
+                result = deferOtherRightColumns(
+                        result, join, Expressions.addReferencedColumns(flatInputs, List.of(join.residual())));
             }
         }
         return result.withColumns(result.resolve(outputs));
@@ -86,8 +87,8 @@ final class Factoriser {
 
     private static Factorisation joinIntoSpine(Plan.Join join, BitSet flatColumns) {
         int leftWidth = join.left().types().size();
-        BitSet leftFlatColumns =
-                addColumns(flatColumns, List.of(join.residual())).get(0, leftWidth);
+        BitSet leftFlatColumns = Expressions.addReferencedColumns(flatColumns, List.of(join.residual()))
+                .get(0, leftWidth);
         Factorisation left = factoriseFor(join.left(), leftFlatColumns, join.leftKeys());
         List<Expression> columns = new ArrayList<>(left.columns());
         columns.addAll(shiftColumns(
@@ -109,7 +110,7 @@ final class Factoriser {
         if (rightKeys.isEmpty() || !rightKeys.stream().allMatch(Expression.Column.class::isInstance)) {
             return joined;
         }
-        BitSet spineColumns = addColumns(flatColumns, rightKeys);
+        BitSet spineColumns = Expressions.addReferencedColumns(flatColumns, rightKeys);
         Factorisation result =
                 joined.addJoin(new DeferredJoin(join.right(), join.rightKeys(), joined.resolve(rightKeys), false));
         return result.withColumns(IntStream.range(0, width)
@@ -171,12 +172,6 @@ final class Factoriser {
         return expressions.stream()
                 .map(expression -> Expressions.remapColumns(expression, i -> i + offset))
                 .toList();
-    }
-
-    private static BitSet addColumns(BitSet columns, List<Expression> expressions) {
-        BitSet extended = (BitSet) columns.clone();
-        expressions.forEach(expression -> extended.or(Expressions.getReferencedColumns(expression)));
-        return extended;
     }
 
     private static int countNodes(Expression expression) {

@@ -67,7 +67,7 @@ final class LayoutPlanner {
                 .map(reference -> ((Expression.Column) toCombinedRow(reference)).index())
                 .toList();
         IndexLayout.Distribution distribution = IndexLayout.Distribution.REFERENCED;
-        if (viewPartitionCount == 1 || references.isEmpty()) {
+        if (viewPartitionCount == 1 || isReferencedByAllPartitions(join)) {
             distribution = IndexLayout.Distribution.REPLICATED;
         } else if (!spineKeys.isEmpty()
                 && references.contains(spineKeys.getFirst().column())) {
@@ -77,6 +77,14 @@ final class LayoutPlanner {
                 join.plan(),
                 Stream.concat(join.keys().stream(), values.stream()).toList());
         return new IndexLayout.Lookup(plan, references, join.isInner(), distribution);
+    }
+
+    private boolean isReferencedByAllPartitions(DeferredJoin join) {
+        return join.references().isEmpty()
+                || (join.references().getFirst() instanceof Expression.Column column
+                        && !Factorisation.usesOnlySpine(column)
+                        && isReferencedByAllPartitions(
+                                factorisation.joins().get(Factorisation.getJoinIndex(column.index()))));
     }
 
     private void storeInputsOf(Expression expression) {

@@ -96,6 +96,13 @@ public final class Expressions {
         return columns;
     }
 
+    /** Returns a copy of {@code columns} extended by the columns that {@code expressions} reference. */
+    public static BitSet addReferencedColumns(BitSet columns, List<Expression> expressions) {
+        BitSet extended = (BitSet) columns.clone();
+        expressions.forEach(expression -> extended.or(getReferencedColumns(expression)));
+        return extended;
+    }
+
     /** Replaces each column index {@code i} by {@code mapping(i)}. */
     public static Expression remapColumns(Expression expression, IntUnaryOperator mapping) {
         return rewrite(

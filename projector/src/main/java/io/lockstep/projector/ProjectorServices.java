@@ -1,0 +1,33 @@
+package io.lockstep.projector;
+
+import io.lockstep.projector.input.ShardInputs;
+import io.lockstep.projector.stage.StageServices;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.stream.StreamSubscriber;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The collaborators that the replicas of one {@link ProjectorHost} share. */
+record ProjectorServices(
+        ClusterView cluster,
+        RpcEndpoint rpc,
+        StageServices stages,
+        ShardInputs shardInputs,
+        StreamSubscriber subscriber,
+        Consumer<Exception> onStoreFailure) {
+    EventLoop loop() {
+        return rpc.endpoint().loop();
+    }
+
+    int nodeId() {
+        return rpc.endpoint().address().nodeId();
+    }
+
+    List<Integer> getReplicaNodeIds(long dataflowId, int partition) {
+        Dataflow dataflow = cluster.metadata().dataflows().get(dataflowId);
+        return dataflow == null ? List.of() : dataflow.projectorNodeIds().get(partition);
+    }
+}

@@ -1,0 +1,18 @@
+package io.lockstep.projector.compiler;
+
+import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.stage.StageOutput;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * A stage of a dataflow, from which each replica creates its operators.
+ *
+ * @param partitionCount the stage runs on the projector partitions below this number
+ * @param routing gives the destinations of the stage's output on a partition
+ */
+public record CompiledStage(
+        int index,
+        int partitionCount,
+        IntFunction<StageOutput.Routing> routing,
+        Function<OperatorResources, Operator> factory) {}

@@ -1,0 +1,193 @@
+package io.lockstep.projector.compiler;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import io.lockstep.projector.operator.LookupEncoder;
+import io.lockstep.projector.operator.SpineEncoder;
+import io.lockstep.projector.operator.TopKOperator;
+import io.lockstep.projector.operator.ViewChanges;
+import io.lockstep.projector.stage.StageOutput;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.stream.StreamId;
+import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Compiles the spine and the lookups of an index, and routes their changes to the view partitions. */
+public final class DataflowCompiler {
+    /** Rows together with the view partition that stores each. */
+    private record RoutedRows(Fragment rows, ToIntFunction<Object[]> viewPartition) {}
+
+    private final IndexLayout layout;
+    private final int partitionCount;
+    private final int viewPartitionCount;
+    private final FragmentBuilder builder;
+    private final PlanCompiler plans;
+
+    private DataflowCompiler(IndexLayout layout, int partitionCount, int viewPartitionCount, int shardCount) {
+        this.layout = layout;
+        this.partitionCount = partitionCount;
+        this.viewPartitionCount = viewPartitionCount;
+        builder = new FragmentBuilder(partitionCount, shardCount);
+        plans = new PlanCompiler(builder);
+    }
+
+    public static List<CompiledStage> compile(DataflowDefinition definition) {
+        IndexLayout layout =
+                IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        return new DataflowCompiler(
+                        layout,
+                        definition.projectorPartitions(),
+                        definition.viewPartitions(),
+                        definition.startCut().shardCount())
+                .compileStages();
+    }
+
+    private List<CompiledStage> compileStages() {
+        List<Fragment> encoders = new ArrayList<>(List.of(encodeSpine()));
+        for (int i = 0; i < layout.lookups().size(); i++) {
+            encoders.add(encodeLookup(i));
+        }
+        Fragment changes = encoders.size() == 1 ? encoders.getFirst() : builder.union(encoders);
+        if (partitionCount > 1) {
+            changes = builder.exchange(changes, _ -> routeToViewStage(), null);
+        }
+        List<CompiledStage> stages = new ArrayList<>(builder.finishedStages());
+        stages.add(new CompiledStage(
+                StreamId.VIEW_STAGE, getViewStagePartitionCount(), this::routeToViewPartitions, changes.factory()));
+        return stages;
+    }
+
+    private Fragment encodeSpine() {
+        Fragment input = plans.compileFor(layout.spine().input(), layout.spine().expressions());
+        ToIntFunction<Object[]> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
+        return new Fragment(
+                ViewChanges.TYPES,
+                null,
+                resources ->
+                        new SpineEncoder(resources.context(), input.createOperator(resources), layout, viewPartition));
+    }
+
+    private Fragment encodeLookup(int index) {
+        IndexLayout.Lookup lookup = layout.lookups().get(index);
+        RoutedRows routed = distributeLookup(lookup);
+        return new Fragment(
+                ViewChanges.TYPES,
+                null,
+                resources -> new LookupEncoder(
+                        routed.rows().createOperator(resources), index, lookup, routed.viewPartition()));
+    }
+
+    private RoutedRows distributeLookup(IndexLayout.Lookup lookup) {
+        List<Integer> keyColumns = Plans.getOrdinals(lookup.referenceColumns().size());
+        Fragment rows = plans.compile(lookup.plan());
+        if (!isUniqueWithinSteps(lookup.plan(), rows.getColumns().subList(0, keyColumns.size()))) {
+            rows = builder.selectTopK(rows, new TopKOperator.Window(Ints.toArray(keyColumns), List.of(), 0, 1));
+        }
+        return switch (lookup.distribution()) {
+            case REPLICATED -> new RoutedRows(rows, _ -> ViewChanges.ALL_PARTITIONS);
+            case CO_PARTITIONED ->
+                new RoutedRows(rows, routeByColumn(lookup.referenceColumns().indexOf(getPartitionColumn())));
+            case REFERENCED -> {
+                Fragment references = compileReferences(lookup);
+                Fragment joined = builder.join(
+                        Plan.JoinKind.INNER,
+                        new FragmentBuilder.JoinSide(builder.pairUpdates(rows, false), keyColumns, rows.columnCount()),
+                        new FragmentBuilder.JoinSide(references, keyColumns, references.columnCount()),
+                        Expressions.TRUE);
+                yield new RoutedRows(joined, row -> ((Long) row[row.length - 1]).intValue());
+            }
+        };
+    }
+
+    /** Returns the distinct pairs of a referenced key and a view partition that references it. */
+    private Fragment compileReferences(IndexLayout.Lookup lookup) {
+        List<Integer> references = lookup.referenceColumns();
+        int parentIndex = layout.findLookupOf(references.getFirst());
+        RoutedRows source;
+        List<Integer> sourceColumns;
+        if (parentIndex < 0) {
+            List<Expression> columns =
+                    new ArrayList<>(Lists.transform(references, layout.spine().expressions()::get));
+            layout.keys().stream()
+                    .limit(1)
+                    .forEach(key -> columns.add(layout.spine().expressions().get(key.column())));
+            source = new RoutedRows(
+                    plans.compile(new Plan.Project(layout.spine().input(), columns)), routeByColumn(references.size()));
+            sourceColumns = Plans.getOrdinals(references.size());
+        } else {
+            IndexLayout.Lookup parent = layout.lookups().get(parentIndex);
+            source = distributeLookup(parent);
+            int shift = parent.referenceColumns().size() - layout.getLookupOffset(parentIndex);
+            sourceColumns = Lists.transform(references, column -> column + shift);
+        }
+        Fragment rows = builder.appendColumn(source.rows(), source.viewPartition());
+        List<Expression> pair = Stream.concat(sourceColumns.stream(), Stream.of(rows.columnCount() - 1))
+                .map(rows::getColumn)
+                .toList();
+        return builder.aggregate(builder.project(rows, pair), pair.size(), List.of());
+    }
+
+    /**
+     * Returns whether the old row of a key is always retracted before the new one is inserted. Other plans are unique
+     * only at the end of a step, for example when a row moves between partitions.
+     */
+    private static boolean isUniqueWithinSteps(Plan plan, List<Expression> keys) {
+        return switch (plan) {
+            case Plan.TableScan _ -> true;
+            case Plan.Filter filter -> isUniqueWithinSteps(filter.input(), keys);
+            case Plan.Project project ->
+                isUniqueWithinSteps(
+                        project.input(),
+                        Lists.transform(keys, key -> Expressions.substituteColumns(key, project.expressions())));
+            case Plan.Aggregate aggregate ->
+                keys.containsAll(Plans.getColumnReferences(plan)
+                        .subList(0, aggregate.groupKeys().size()));
+            default -> false;
+        };
+    }
+
+    private int getPartitionColumn() {
+        return layout.keys().getFirst().column();
+    }
+
+    private ToIntFunction<Object[]> routeByColumn(int column) {
+        return viewPartitionCount == 1 || layout.keys().isEmpty()
+                ? _ -> 0
+                : row -> KeyCodec.partitionOfValue(row[column], viewPartitionCount);
+    }
+
+    private int getViewStagePartitionCount() {
+        return Math.min(partitionCount, viewPartitionCount);
+    }
+
+    private StageOutput.Routing routeToViewStage() {
+        return routeViewChanges(
+                IntStream.range(0, getViewStagePartitionCount()), viewPartition -> viewPartition % partitionCount);
+    }
+
+    private StageOutput.Routing routeToViewPartitions(int partition) {
+        IntStream viewPartitions = IntStream.range(0, viewPartitionCount)
+                .filter(viewPartition -> viewPartition % partitionCount == partition);
+        return routeViewChanges(viewPartitions, viewPartition -> viewPartition / partitionCount);
+    }
+
+    private static StageOutput.Routing routeViewChanges(IntStream consumers, IntUnaryOperator toDestination) {
+        ToIntFunction<Object[]> destination = change -> {
+            int viewPartition = ViewChanges.getViewPartition(change);
+            return viewPartition == ViewChanges.ALL_PARTITIONS
+                    ? viewPartition
+                    : toDestination.applyAsInt(viewPartition);
+        };
+        return new StageOutput.Routing(consumers.toArray(), destination, ViewChanges.ALL_PARTITIONS);
+    }
+}

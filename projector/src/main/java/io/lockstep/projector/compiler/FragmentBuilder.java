@@ -1,0 +1,208 @@
+package io.lockstep.projector.compiler;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import io.lockstep.projector.operator.JoinOperator;
+import io.lockstep.projector.operator.MapOperator;
+import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.SingleRowOperator;
+import io.lockstep.projector.operator.TopKOperator;
+import io.lockstep.projector.operator.UnionOperator;
+import io.lockstep.projector.operator.UpdatePairingOperator;
+import io.lockstep.projector.operator.aggregate.AggregateOperator;
+import io.lockstep.projector.stage.StageOutput;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.AggregateCall;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Composes operators, and ends a stage with an exchange when the next operator needs its rows partitioned otherwise. */
+final class FragmentBuilder {
+    /** The rows of one side of a join, whose first {@code columnCount} columns appear in the output. */
+    record JoinSide(Fragment rows, List<Integer> keyColumns, int columnCount) {}
+
+    private final int partitionCount;
+    private final int shardCount;
+    private final List<CompiledStage> finishedStages = new ArrayList<>();
+
+    FragmentBuilder(int partitionCount, int shardCount) {
+        this.partitionCount = partitionCount;
+        this.shardCount = shardCount;
+    }
+
+    List<CompiledStage> finishedStages() {
+        return finishedStages;
+    }
+
+    Fragment createSingleRow() {
+        return new Fragment(
+                List.of(), List.of(), resources -> new SingleRowOperator(resources.context(), ownsEmptyKey(resources)));
+    }
+
+    Fragment filter(Fragment input, Expression predicate) {
+        Evaluator evaluator = ExpressionCompiler.compile(predicate);
+        return new Fragment(
+                input.types(),
+                input.partitionColumns(),
+                resources -> MapOperator.createFilter(resources.context(), input.createOperator(resources), evaluator));
+    }
+
+    Fragment project(Fragment input, List<Expression> expressions) {
+        if (expressions.equals(input.getColumns())) {
+            return input;
+        }
+        List<Integer> partitionColumns = input.partitionColumns() == null
+                ? List.of(-1)
+                : input.partitionColumns().stream()
+                        .map(column -> expressions.indexOf(input.getColumn(column)))
+                        .toList();
+        Evaluator[] evaluators = ExpressionCompiler.compileAll(expressions);
+        return new Fragment(
+                expressions.stream().map(Expression::type).toList(),
+                partitionColumns.contains(-1) ? null : partitionColumns,
+                resources ->
+                        MapOperator.createProjection(resources.context(), input.createOperator(resources), evaluators));
+    }
+
+    Fragment appendColumn(Fragment input, ToIntFunction<Object[]> value) {
+        Evaluator[] evaluators =
+                Arrays.copyOf(ExpressionCompiler.compileAll(input.getColumns()), input.columnCount() + 1);
+        evaluators[input.columnCount()] = (row, _) -> (long) value.applyAsInt(row);
+        return new Fragment(
+                concatenate(input.types(), List.of(SqlType.INTEGER)),
+                input.partitionColumns(),
+                resources ->
+                        MapOperator.createProjection(resources.context(), input.createOperator(resources), evaluators));
+    }
+
+    Fragment pairUpdates(Fragment input, boolean emitsInsertionFirst) {
+        return new Fragment(
+                input.types(),
+                input.partitionColumns(),
+                resources -> new UpdatePairingOperator(input.createOperator(resources), emitsInsertionFirst));
+    }
+
+    Fragment union(List<Fragment> inputs) {
+        return new Fragment(
+                inputs.getFirst().types(),
+                null,
+                resources -> new UnionOperator(inputs.stream()
+                        .map(input -> input.createOperator(resources))
+                        .toList()));
+    }
+
+    /** The rows of {@code input} are {@code keyCount} group keys and then the argument of each call. */
+    Fragment aggregate(Fragment input, int keyCount, List<AggregateCall> calls) {
+        Fragment rows = collocate(input, Plans.getOrdinals(keyCount));
+        List<SqlType> keyTypes = input.types().subList(0, keyCount);
+        return new Fragment(
+                concatenate(keyTypes, Lists.transform(calls, AggregateCall::type)),
+                rows.partitionColumns(),
+                resources -> new AggregateOperator(
+                        resources.context(),
+                        resources.state(),
+                        rows.createOperator(resources),
+                        keyTypes,
+                        calls,
+                        ownsEmptyKey(resources)));
+    }
+
+    Fragment selectTopK(Fragment input, TopKOperator.Window window) {
+        Fragment rows = collocate(input, Ints.asList(window.groupColumns()));
+        return new Fragment(
+                input.types(),
+                rows.partitionColumns(),
+                resources -> new TopKOperator(
+                        resources.context(), resources.state(), rows.createOperator(resources), window));
+    }
+
+    Fragment join(Plan.JoinKind kind, JoinSide left, JoinSide right, Expression residual) {
+        List<Integer> keyIndexes = choosePartitionKeys(left, right);
+        List<Integer> leftColumns =
+                keyIndexes.stream().map(left.keyColumns()::get).toList();
+        Fragment leftRows = partitionBy(left.rows(), leftColumns);
+        Fragment rightRows = partitionBy(
+                right.rows(), keyIndexes.stream().map(right.keyColumns()::get).toList());
+        Evaluator predicate = residual.equals(Expressions.TRUE) ? null : ExpressionCompiler.compile(residual);
+        return new Fragment(
+                concatenate(
+                        leftRows.types().subList(0, left.columnCount()),
+                        rightRows.types().subList(0, right.columnCount())),
+                kind == Plan.JoinKind.FULL || leftColumns.stream().anyMatch(column -> column >= left.columnCount())
+                        ? null
+                        : leftColumns,
+                resources -> new JoinOperator(
+                        resources.context(),
+                        resources.state(),
+                        createJoinInput(left, leftRows.createOperator(resources), kind != Plan.JoinKind.INNER),
+                        createJoinInput(right, rightRows.createOperator(resources), kind == Plan.JoinKind.FULL),
+                        predicate));
+    }
+
+    /** Finishes the stage of {@code input}, and returns its rows as they arrive in the next stage. */
+    Fragment exchange(
+            Fragment input, IntFunction<StageOutput.Routing> routing, @Nullable List<Integer> partitionColumns) {
+        int stageIndex = finishedStages.size() + 1;
+        finishedStages.add(new CompiledStage(stageIndex, partitionCount, routing, input.factory()));
+        return new Fragment(
+                input.types(), partitionColumns, resources -> resources.openExchange(stageIndex, input.columnCount()));
+    }
+
+    /** Prefers the keys by which one side is partitioned already, which saves its exchange. */
+    private static List<Integer> choosePartitionKeys(JoinSide left, JoinSide right) {
+        for (JoinSide side : List.of(left, right)) {
+            List<Integer> columns = side.rows().partitionColumns();
+            if (columns != null && !columns.isEmpty() && side.keyColumns().containsAll(columns)) {
+                return columns.stream().map(side.keyColumns()::indexOf).toList();
+            }
+        }
+        return Plans.getOrdinals(left.keyColumns().size());
+    }
+
+    private static JoinOperator.Input createJoinInput(JoinSide side, Operator operator, boolean isPreserved) {
+        return new JoinOperator.Input(operator, Ints.toArray(side.keyColumns()), side.columnCount(), isPreserved);
+    }
+
+    /** Brings the rows that are equal in {@code columns} to one partition. */
+    private Fragment collocate(Fragment input, List<Integer> columns) {
+        return input.partitionColumns() != null && columns.containsAll(input.partitionColumns())
+                ? input
+                : partitionBy(input, columns);
+    }
+
+    private Fragment partitionBy(Fragment input, List<Integer> columns) {
+        if (partitionCount == 1 || columns.equals(input.partitionColumns())) {
+            return input;
+        }
+        int[] keyColumns = Ints.toArray(columns);
+        int[] consumers = IntStream.range(0, partitionCount).toArray();
+        ToIntFunction<Object[]> destination = row -> getPartitionOf(KeyCodec.encodeColumns(row, keyColumns));
+        return exchange(input, partition -> new StageOutput.Routing(consumers, destination, partition), columns);
+    }
+
+    /** Routes through the shard of the key, so that a table is partitioned by its shard key without an exchange. */
+    private int getPartitionOf(byte[] key) {
+        return KeyCodec.partitionOf(key, shardCount) % partitionCount;
+    }
+
+    private boolean ownsEmptyKey(OperatorResources resources) {
+        return resources.partition() == getPartitionOf(new byte[0]);
+    }
+
+    private static List<SqlType> concatenate(List<SqlType> first, List<SqlType> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

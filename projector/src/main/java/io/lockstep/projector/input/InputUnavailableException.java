@@ -1,0 +1,8 @@
+package io.lockstep.projector.input;
+
+/** Reports that the next input of a stage is no longer retained anywhere. */
+public final class InputUnavailableException extends RuntimeException {
+    public InputUnavailableException(String message) {
+        super(message, null, false, false);
+    }
+}

@@ -1,0 +1,172 @@
+package io.lockstep.projector.operator;
+
+import io.lockstep.projector.state.MultisetTable;
+import io.lockstep.projector.state.SortedMultiset;
+import io.lockstep.projector.state.StageState;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An inner or outer equi-join with a residual predicate. It stores both inputs by join key. A step applies the right
+ * changes and then the left ones, each against the current state of the other side.
+ */
+public final class JoinOperator extends BufferingOperator {
+    /**
+     * One input.
+     *
+     * @param columnCount how many leading columns appear in the output; computed keys may follow them
+     * @param isPreserved whether rows without a match appear null-extended
+     */
+    public record Input(Operator operator, int[] keyColumns, int columnCount, boolean isPreserved) {}
+
+    /** {@code matchCounts} is used only for a preserved input with a residual, where the count differs by row. */
+    private record Side(Input input, MultisetTable rows, MultisetTable matchCounts, int outputOffset) {}
+
+    private final StepContext context;
+    private final Side left;
+    private final Side right;
+    private final @Nullable Evaluator residual;
+    private final int columnCount;
+    private boolean isRightComplete;
+    private @Nullable Probe probe;
+
+    public JoinOperator(StepContext context, StageState state, Input left, Input right, @Nullable Evaluator residual) {
+        this.context = context;
+        this.left = new Side(left, new MultisetTable(state), new MultisetTable(state), 0);
+        this.right = new Side(right, new MultisetTable(state), new MultisetTable(state), left.columnCount());
+        this.residual = residual;
+        this.columnCount = left.columnCount() + right.columnCount();
+    }
+
+    @Override
+    protected PollResult advance() {
+        if (probe != null) {
+            if (context.shouldYield()) {
+                return PollResult.PENDING;
+            }
+            if (!probe.joinNextCandidate()) {
+                probe.finish();
+                probe = null;
+            }
+            return PollResult.CHANGE;
+        }
+        Side side = isRightComplete ? left : right;
+        Operator input = side.input().operator();
+        PollResult result = input.poll();
+        if (result == PollResult.CHANGE) {
+            startProbe(side, isRightComplete ? right : left, input.row(), input.weight());
+        } else if (result == PollResult.END) {
+            isRightComplete = !isRightComplete;
+            return isRightComplete ? PollResult.CHANGE : PollResult.END;
+        }
+        return result;
+    }
+
+    private void startProbe(Side side, Side other, Object[] row, long weight) {
+        for (int column : side.input().keyColumns()) {
+            if (row[column] == null) {
+                if (side.input().isPreserved()) {
+                    enqueue(extendWithNulls(side, row), weight);
+                }
+                return;
+            }
+        }
+        probe = new Probe(side, other, row, weight);
+    }
+
+    private Object[] extendWithNulls(Side side, Object[] row) {
+        Object[] extended = new Object[columnCount];
+        System.arraycopy(row, 0, extended, side.outputOffset(), side.input().columnCount());
+        return extended;
+    }
+
+    private boolean satisfiesResidual(Object[] joined, long weight) {
+        try {
+            return residual == null || residual.test(joined, EvaluationContext.EMPTY);
+        } catch (SqlException e) {
+            context.emitError(e.error(), weight);
+            return false;
+        }
+    }
+
+    /** One input change being joined with the stored rows of the other side, possibly over many slices. */
+    private final class Probe {
+        private final Side side;
+        private final Side other;
+        private final Object[] row;
+        private final long weight;
+        private final byte[] key;
+        private final long ownSideWeight;
+        private SortedMultiset.@Nullable Cursor candidate;
+        private long matchCount;
+
+        Probe(Side side, Side other, Object[] row, long weight) {
+            this.side = side;
+            this.other = other;
+            this.row = Arrays.copyOf(row, side.input().columnCount());
+            this.weight = weight;
+            key = KeyCodec.encodeColumns(row, side.input().keyColumns());
+            ownSideWeight = other.input().isPreserved() ? side.rows().get(key).totalWeight() : 0;
+            candidate = other.rows().get(key).findFirst();
+        }
+
+        boolean joinNextCandidate() {
+            if (candidate == null) {
+                return false;
+            }
+            byte[] otherBytes = candidate.element();
+            long otherWeight = candidate.weight();
+            candidate = candidate.advance();
+
+            Object[] otherRow = new Object[other.input().columnCount()];
+            RowCodec.decodeInto(otherBytes, 0, otherBytes.length, null, otherRow);
+            Object[] joined = extendWithNulls(side, row);
+            System.arraycopy(otherRow, 0, joined, other.outputOffset(), otherRow.length);
+            long joinedWeight = Math.multiplyExact(weight, otherWeight);
+            if (satisfiesResidual(joined, joinedWeight)) {
+                matchCount += otherWeight;
+                if (other.input().isPreserved()) {
+                    updateNullExtension(otherBytes, otherRow, otherWeight);
+                }
+                enqueue(joined, joinedWeight);
+            }
+            return true;
+        }
+
+        private void updateNullExtension(byte[] otherBytes, Object[] otherRow, long otherWeight) {
+            long oldMatchCount = ownSideWeight;
+            if (residual != null) {
+                SortedMultiset matchCounts = other.matchCounts().get(key);
+                oldMatchCount = matchCounts.getWeight(otherBytes);
+                matchCounts.add(otherBytes, weight);
+            }
+            if (oldMatchCount == 0) {
+                enqueue(extendWithNulls(other, otherRow), -otherWeight);
+            } else if (oldMatchCount + weight == 0) {
+                enqueue(extendWithNulls(other, otherRow), otherWeight);
+            }
+        }
+
+        void finish() {
+            byte[] rowBytes = RowCodec.encode(row);
+            SortedMultiset rows = side.rows().get(key);
+            rows.add(rowBytes, weight);
+            if (!side.input().isPreserved()) {
+                return;
+            }
+            if (matchCount == 0) {
+                enqueue(extendWithNulls(side, row), weight);
+            } else if (residual != null) {
+                long multiplicity = rows.getWeight(rowBytes);
+                if (multiplicity == 0 || multiplicity == weight) {
+                    side.matchCounts().get(key).add(rowBytes, multiplicity == 0 ? -matchCount : matchCount);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.lockstep.projector.operator;
+
+/** Produces the changes of one step after another. No prefix of its output gives a row a negative multiplicity. */
+public abstract class Operator {
+    /** The outcome of {@link #poll}. */
+    public enum PollResult {
+        /** {@link #row} and {@link #weight} hold the next change. */
+        CHANGE,
+        /** The slice is over or an input is not available yet; poll again later. */
+        PENDING,
+        /** The step is complete. The next poll belongs to the next step. */
+        END
+    }
+
+    private Object[] row = {};
+    private long weight;
+
+    public abstract PollResult poll();
+
+    /** Returns the current row, which is shared and must not be modified. */
+    public final Object[] row() {
+        return row;
+    }
+
+    public final long weight() {
+        return weight;
+    }
+
+    protected final PollResult emit(Object[] changedRow, long changeWeight) {
+        row = changedRow;
+        weight = changeWeight;
+        return PollResult.CHANGE;
+    }
+}

@@ -1,0 +1,24 @@
+package io.lockstep.projector.operator;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.storage.KeyCodec;
+import java.util.List;
+
+/** Encodes the sort columns of a row so that byte order is the row order. */
+final class SortKeyEncoder {
+    private final SortKey[] keys;
+    private final ByteWriter buffer = new ByteWriter();
+
+    SortKeyEncoder(List<SortKey> keys) {
+        this.keys = keys.toArray(SortKey[]::new);
+    }
+
+    byte[] encode(Object[] row) {
+        buffer.reset();
+        for (SortKey key : keys) {
+            KeyCodec.writeValue(buffer, row[key.column()], key.descending(), key.nullsFirst());
+        }
+        return buffer.toByteArray();
+    }
+}

@@ -1,0 +1,48 @@
+package io.lockstep.projector.operator.aggregate;
+
+import io.lockstep.projector.state.MultisetTable;
+import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateTable;
+import io.lockstep.sql.plan.AggregateCall;
+import io.lockstep.storage.ByteKey;
+
+/** Creates the accumulators of one operator, and assigns them the slots of a {@link Group}. */
+final class GroupLayout {
+    private final StageState state;
+    private int counterCount;
+    private int valueCount;
+
+    GroupLayout(StageState state) {
+        this.state = state;
+    }
+
+    int reserveCounter() {
+        return counterCount++;
+    }
+
+    int reserveValue() {
+        return valueCount++;
+    }
+
+    Group createGroup(StateTable<Group> table, ByteKey key) {
+        return new Group(table, key, counterCount, valueCount);
+    }
+
+    Accumulator createAccumulator(AggregateCall call) {
+        Accumulator accumulator = switch (call.function()) {
+            case COUNT -> new CountAccumulator(this);
+            case SUM -> createSum(call);
+            case AVG -> new AverageAccumulator(createSum(call), new CountAccumulator(this));
+            case MIN, BOOL_AND -> new ExtremumAccumulator(new MultisetTable(state), false);
+            case MAX, BOOL_OR -> new ExtremumAccumulator(new MultisetTable(state), true);
+            default -> throw new IllegalArgumentException("aggregate " + call.function() + " has no retraction");
+        };
+        return call.isDistinct() ? new DistinctAccumulator(new MultisetTable(state), accumulator) : accumulator;
+    }
+
+    private Accumulator createSum(AggregateCall call) {
+        return call.arguments().getFirst().type().isInteger()
+                ? new IntegerSumAccumulator(this, !call.type().isInteger())
+                : new NumericSumAccumulator(this, state);
+    }
+}

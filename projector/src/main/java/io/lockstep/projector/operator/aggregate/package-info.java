@@ -1,0 +1,2 @@
+/** GROUP BY and DISTINCT with retraction. */
+package io.lockstep.projector.operator.aggregate;

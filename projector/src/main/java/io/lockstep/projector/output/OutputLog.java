@@ -1,0 +1,194 @@
+package io.lockstep.projector.output;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.lockstep.projector.state.StoreUpdate;
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamPosition;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.StateReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of one stream: recent ones in memory, older ones as segments in the state store. Cuts without changes take
+ * no space.
+ */
+public final class OutputLog {
+    private static final int SEGMENT_BYTES = 256 << 10;
+    private static final byte[] NO_PAYLOAD = {};
+    private static final Codec<Segment> SEGMENT_CODEC = Codec.of(Segment.class);
+
+    /** Consecutive frames, stored under the position of the last. */
+    public record Segment(List<Frame> frames) {}
+
+    private final StateReader store;
+    private final byte[] prefix;
+    private final ByteWriter payload = new ByteWriter();
+    private final List<Frame> recentFrames = new ArrayList<>();
+    private StreamPosition endPosition;
+
+    /** Frames before this position are in the store, and the others in {@link #recentFrames}. */
+    private StreamPosition storedEndPosition;
+
+    private long firstRetainedCut;
+    private int writingFrameCount;
+
+    /** Opens a log whose stored segments cover the cuts from {@code firstRetainedCut} to {@code completedCut}. */
+    public OutputLog(StateReader store, byte[] prefix, long firstRetainedCut, long completedCut) {
+        this.store = store;
+        this.prefix = prefix;
+        this.firstRetainedCut = firstRetainedCut;
+        endPosition = new StreamPosition(completedCut + 1, 0);
+        storedEndPosition = endPosition;
+    }
+
+    /** Returns the payload of the open frame. Call {@link #endChange} after writing one change to it. */
+    public ByteWriter payload() {
+        return payload;
+    }
+
+    public void endChange() {
+        if (payload.size() >= Frame.TARGET_PAYLOAD_BYTES) {
+            closeFrame(false);
+        }
+    }
+
+    public void endCut() {
+        if (payload.size() > 0 || endPosition.part() > 0) {
+            closeFrame(true);
+        } else {
+            endPosition = new StreamPosition(endPosition.cut() + 1, 0);
+        }
+    }
+
+    /** Adds all closed frames to {@code update}. They stay readable in memory until {@link #onWritten}. */
+    public void writeSegments(StoreUpdate update) {
+        int segmentStart = 0;
+        long segmentBytes = 0;
+        for (int i = 0; i < recentFrames.size(); i++) {
+            Frame frame = recentFrames.get(i);
+            segmentBytes += frame.sizeBytes();
+            if (segmentBytes >= SEGMENT_BYTES || i == recentFrames.size() - 1) {
+                Segment segment = new Segment(List.copyOf(recentFrames.subList(segmentStart, i + 1)));
+                update.putLazily(toKey(frame.cut(), frame.part()), () -> SEGMENT_CODEC.encode(segment));
+                segmentStart = i + 1;
+                segmentBytes = 0;
+            }
+        }
+        writingFrameCount = recentFrames.size();
+    }
+
+    public void onWritten() {
+        if (writingFrameCount > 0) {
+            storedEndPosition = recentFrames.get(writingFrameCount - 1).nextPosition();
+            recentFrames.subList(0, writingFrameCount).clear();
+            writingFrameCount = 0;
+        }
+    }
+
+    /** Stops serving the cuts before {@code cut}, and deletes the segments that hold only such cuts. */
+    public void releaseBefore(long cut, StoreUpdate update) {
+        if (writingFrameCount > 0 || new StreamPosition(firstRetainedCut, 0).compareTo(storedEndPosition) < 0) {
+            update.deleteRange(toKey(firstRetainedCut, 0), toKey(cut, 0));
+        }
+        firstRetainedCut = cut;
+    }
+
+    /** Deletes the segments that an earlier process spilled after its last checkpoint. */
+    public void deleteUncheckpointed(StoreUpdate update) {
+        update.deleteRange(toKey(endPosition.cut(), 0), KeyCodec.prefixEnd(prefix));
+    }
+
+    StreamPosition endPosition() {
+        return endPosition;
+    }
+
+    long firstRetainedCut() {
+        return firstRetainedCut;
+    }
+
+    Reader openReader(StreamPosition position) {
+        return new Reader(position);
+    }
+
+    private void closeFrame(boolean isLast) {
+        Frame frame =
+                new Frame(endPosition.cut(), endPosition.cut(), endPosition.part(), isLast, payload.toByteArray());
+        payload.reset();
+        recentFrames.add(frame);
+        endPosition = frame.nextPosition();
+    }
+
+    private byte[] toKey(long cut, int part) {
+        return Bytes.concat(prefix, Longs.toByteArray(cut), Ints.toByteArray(part));
+    }
+
+    /** Reads the log sequentially. */
+    final class Reader {
+        private StreamPosition position;
+        private List<Frame> segment = List.of();
+
+        private Reader(StreamPosition position) {
+            this.position = position;
+        }
+
+        /** Returns the next frame, or null if it is not produced yet or no longer retained. */
+        @Nullable
+        Frame readFrame() {
+            if (position.compareTo(endPosition) >= 0 || position.cut() < firstRetainedCut) {
+                return null;
+            }
+            Frame next = position.compareTo(storedEndPosition) < 0 ? findStoredFrame() : null;
+            if (next == null) {
+                segment = List.of();
+                next = findIn(recentFrames);
+            }
+            checkState(
+                    next == null ? position.part() == 0 : next.part() == position.part(),
+                    "the log has no frame at %s",
+                    position);
+            Frame frame = next == null
+                    ? new Frame(position.cut(), endPosition.cut() - 1, 0, true, NO_PAYLOAD)
+                    : new Frame(position.cut(), next.cut(), next.part(), next.isLast(), next.payload());
+            position = frame.nextPosition();
+            return frame;
+        }
+
+        private @Nullable Frame findStoredFrame() {
+            if (findIn(segment) == null) {
+                byte[] endKey = toKey(storedEndPosition.cut(), storedEndPosition.part());
+                store.scan(toKey(position.cut(), position.part()), endKey, false, (_, value) -> {
+                    segment = SEGMENT_CODEC.decode(value).frames();
+                    return false;
+                });
+            }
+            return findIn(segment);
+        }
+
+        private @Nullable Frame findIn(List<Frame> frames) {
+            int high = frames.size();
+            // A subscriber that keeps up needs the last frame or none.
+            int low = high >= 2 && isConsumed(frames.get(high - 2)) ? high - 1 : 0;
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                if (isConsumed(frames.get(middle))) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low < frames.size() ? frames.get(low) : null;
+        }
+
+        private boolean isConsumed(Frame frame) {
+            return frame.nextPosition().compareTo(position) <= 0;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.lockstep.projector.output;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+
+/**
+ * The sizes of the output that a stage has stored, by cut. Output is retained until its consumers have checkpointed
+ * it, but only within a size limit; a consumer that falls further behind copies a sibling's checkpoint.
+ */
+public final class RetentionLedger {
+    private static final int MAX_EXTENT_COUNT = 4096;
+
+    /** Stored output of the cuts after the previous extent, up to {@code lastCut}. */
+    public record Extent(long lastCut, long sizeBytes) {}
+
+    private final ArrayDeque<Extent> extents;
+    private final long limitBytes;
+
+    public RetentionLedger(List<Extent> extents, long limitBytes) {
+        this.extents = new ArrayDeque<>(extents);
+        this.limitBytes = limitBytes;
+    }
+
+    public List<Extent> getExtents() {
+        return List.copyOf(extents);
+    }
+
+    public void add(long lastCut, long sizeBytes) {
+        if (sizeBytes > 0) {
+            boolean extendsLast = !extents.isEmpty() && extents.getLast().lastCut() == lastCut;
+            extents.add(new Extent(
+                    lastCut, sizeBytes + (extendsLast ? extents.removeLast().sizeBytes() : 0)));
+        }
+    }
+
+    /** Drops what precedes {@code firstNeededCut} or exceeds the limit, and returns the first cut to retain. */
+    public long trim(long firstNeededCut) {
+        long firstRetainedCut = firstNeededCut;
+        while (!extents.isEmpty() && (extents.getFirst().lastCut() < firstNeededCut || exceedsLimit())) {
+            firstRetainedCut = Math.max(firstRetainedCut, extents.removeFirst().lastCut() + 1);
+        }
+        return firstRetainedCut;
+    }
+
+    /** The largest extent is exempt: one cut, such as the initial one, may be as large as the whole view. */
+    private boolean exceedsLimit() {
+        LongSummaryStatistics sizes =
+                extents.stream().mapToLong(Extent::sizeBytes).summaryStatistics();
+        return extents.size() > MAX_EXTENT_COUNT || sizes.getSum() - sizes.getMax() > limitBytes;
+    }
+}

@@ -1,0 +1,173 @@
+package io.lockstep.projector.output;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamId;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the output logs of a node to their subscribers, each at its own pace and within its credit window. */
+public final class StreamPublisher {
+    private static final long SUBSCRIBER_TIMEOUT_NANOS = SECONDS.toNanos(30);
+    private static final int TARGET_MESSAGE_BYTES = 512 << 10;
+
+    private record Publication(OutputLog log, List<Sender> senders, Consumer<RuntimeException> onReadFailure) {}
+
+    private final Endpoint endpoint;
+    private final Map<StreamId, Publication> publications = new LinkedHashMap<>();
+    private final Map<Address, PendingMessage> pendingMessages = new LinkedHashMap<>();
+
+    public StreamPublisher(Endpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    public void publish(StreamId streamId, OutputLog log, Consumer<RuntimeException> onReadFailure) {
+        publications.put(streamId, new Publication(log, new ArrayList<>(), onReadFailure));
+    }
+
+    public void unpublish(StreamId streamId) {
+        publications.remove(streamId);
+    }
+
+    /** Handles a subscriber's message. Follow it with {@link #sendFrames}. */
+    public void onMessage(Address subscriber, StreamMessage message) {
+        switch (message) {
+            case StreamMessage.Subscribe subscribe -> onSubscribe(subscriber, subscribe);
+            case StreamMessage.Probe probe -> onProbe(subscriber, probe);
+            case StreamMessage.Unsubscribe(StreamId streamId, long subscriptionId) ->
+                removeSenders(streamId, subscriber, subscriptionId);
+            case StreamMessage.Credit(StreamId streamId, long subscriptionId, long consumedBytes) -> {
+                Sender sender = findSender(streamId, subscriber, subscriptionId);
+                if (sender != null) {
+                    sender.consumedBytes = Math.max(sender.consumedBytes, consumedBytes);
+                }
+            }
+            case StreamMessage.Frames _, StreamMessage.Status _ ->
+                throw new IllegalArgumentException("unexpected " + message.getClass() + " from " + subscriber);
+        }
+    }
+
+    /** Sends what the windows allow, with one message for all streams to one subscriber. */
+    public void sendFrames() {
+        for (Publication publication : publications.values()) {
+            try {
+                publication.senders().forEach(this::collectFrames);
+            } catch (RuntimeException e) {
+                publication.onReadFailure().accept(e);
+            }
+        }
+        pendingMessages.forEach(this::send);
+        pendingMessages.clear();
+    }
+
+    /** Removes subscribers that stopped probing. */
+    public void expireSubscribers() {
+        long nowNanos = endpoint.loop().nowNanos();
+        for (Publication publication : publications.values()) {
+            publication.senders().removeIf(sender -> nowNanos - sender.lastContactNanos > SUBSCRIBER_TIMEOUT_NANOS);
+        }
+    }
+
+    private void collectFrames(Sender sender) {
+        Frame frame;
+        while (sender.sentBytes - sender.consumedBytes < StreamMessage.WINDOW_BYTES
+                && (frame = sender.reader.readFrame()) != null) {
+            sender.sentBytes += frame.sizeBytes();
+            PendingMessage message = pendingMessages.computeIfAbsent(sender.subscriber, _ -> new PendingMessage());
+            message.subscriptionIds.add(sender.subscriptionId);
+            message.frames.add(frame);
+            message.sizeBytes += frame.sizeBytes();
+            if (message.sizeBytes >= TARGET_MESSAGE_BYTES) {
+                pendingMessages.remove(sender.subscriber);
+                send(sender.subscriber, message);
+            }
+        }
+    }
+
+    private void send(Address subscriber, PendingMessage message) {
+        endpoint.send(subscriber, new StreamMessage.Frames(message.subscriptionIds.toLongArray(), message.frames));
+    }
+
+    private void onSubscribe(Address subscriber, StreamMessage.Subscribe request) {
+        Publication publication = publications.get(request.streamId());
+        if (publication != null && findSender(request.streamId(), subscriber, request.subscriptionId()) == null) {
+            removeSenders(request.streamId(), subscriber, request.subscriptionId());
+            OutputLog.Reader reader = publication.log().openReader(request.position());
+            publication
+                    .senders()
+                    .add(new Sender(
+                            subscriber,
+                            request.subscriptionId(),
+                            reader,
+                            endpoint.loop().nowNanos()));
+        }
+    }
+
+    private void onProbe(Address subscriber, StreamMessage.Probe probe) {
+        Publication publication = publications.get(probe.streamId());
+        if (publication == null) {
+            return;
+        }
+        Sender sender = findSender(probe.streamId(), subscriber, probe.subscriptionId());
+        if (sender != null) {
+            sender.lastContactNanos = endpoint.loop().nowNanos();
+        }
+        OutputLog log = publication.log();
+        endpoint.send(
+                subscriber,
+                new StreamMessage.Status(
+                        probe.subscriptionId(), sender != null, log.firstRetainedCut(), log.endPosition()));
+    }
+
+    private void removeSenders(StreamId streamId, Address subscriber, long maxSubscriptionId) {
+        Publication publication = publications.get(streamId);
+        if (publication != null) {
+            publication
+                    .senders()
+                    .removeIf(sender ->
+                            sender.subscriber.equals(subscriber) && sender.subscriptionId <= maxSubscriptionId);
+        }
+    }
+
+    private @Nullable Sender findSender(StreamId streamId, Address subscriber, long subscriptionId) {
+        Publication publication = publications.get(streamId);
+        return publication == null
+                ? null
+                : publication.senders().stream()
+                        .filter(sender ->
+                                sender.subscriptionId == subscriptionId && sender.subscriber.equals(subscriber))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private static final class Sender {
+        final Address subscriber;
+        final long subscriptionId;
+        final OutputLog.Reader reader;
+        long sentBytes;
+        long consumedBytes;
+        long lastContactNanos;
+
+        Sender(Address subscriber, long subscriptionId, OutputLog.Reader reader, long lastContactNanos) {
+            this.subscriber = subscriber;
+            this.subscriptionId = subscriptionId;
+            this.reader = reader;
+            this.lastContactNanos = lastContactNanos;
+        }
+    }
+
+    private static final class PendingMessage {
+        final LongArrayList subscriptionIds = new LongArrayList();
+        final List<Frame> frames = new ArrayList<>();
+        long sizeBytes;
+    }
+}

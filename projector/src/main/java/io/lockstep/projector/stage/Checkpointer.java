@@ -1,0 +1,136 @@
+package io.lockstep.projector.stage;
+
+import io.lockstep.projector.output.OutputLog;
+import io.lockstep.projector.output.RetentionLedger;
+import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StoreUpdate;
+import io.lockstep.projector.state.WriteBack;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the dirty state and the output of one stage. Between steps that is a checkpoint. Within a step that outgrows
+ * memory it is a spill; spilling state removes the checkpoint record until the step ends, since the store then matches
+ * no cut.
+ */
+final class Checkpointer {
+    private static final int ENCODED_BYTES_PER_SLICE = 512 << 10;
+
+    /** Small spills keep each batch short, since the writes of all stages share one queue. */
+    private static final long MAX_UNWRITTEN_OUTPUT_BYTES = 16 << 20;
+
+    private record PendingWrite(
+            StoreUpdate update, @Nullable WriteBack entries) {}
+
+    private final StageId stageId;
+    private final StageState state;
+    private final StageOutput output;
+    private final StageServices services;
+    private final RetentionLedger ledger;
+    private @Nullable PendingWrite encoding;
+    private boolean isWriting;
+    private boolean isRequested;
+    private boolean isClosed;
+    private long checkpointCut;
+    private long writtenCheckpointCut;
+    private long firstRetainedCut;
+    private long firstNeededCut;
+
+    Checkpointer(
+            StageId stageId, StageCheckpoint checkpoint, StageState state, StageOutput output, StageServices services) {
+        this.stageId = stageId;
+        this.state = state;
+        this.output = output;
+        this.services = services;
+        ledger = new RetentionLedger(checkpoint.outputExtents(), services.outputRetentionBytes());
+        checkpointCut = checkpoint.completedCut();
+        writtenCheckpointCut = checkpointCut;
+        firstRetainedCut = checkpoint.firstRetainedCut();
+        firstNeededCut = firstRetainedCut;
+    }
+
+    long writtenCheckpointCut() {
+        return writtenCheckpointCut;
+    }
+
+    /** Requests a checkpoint at the next step boundary, which also releases the output before {@code neededCut}. */
+    void request(long completedCut, long neededCut) {
+        firstNeededCut = Math.max(firstNeededCut, Math.min(neededCut, completedCut + 1));
+        isRequested |= completedCut > checkpointCut || firstNeededCut > firstRetainedCut;
+    }
+
+    /** Does one slice of due work. Returns null if the operators may run, or else why the stage stops. */
+    Stage.@Nullable Outcome advance(long completedCut, boolean isInStep) {
+        if (encoding == null) {
+            if (!isDue(isInStep)) {
+                return null;
+            }
+            if (isWriting) {
+                return Stage.Outcome.WAITING;
+            }
+            encoding = isInStep ? startSpill(completedCut + 1) : startCheckpoint(completedCut);
+        }
+        PendingWrite write = encoding;
+        if (write.entries() != null && !write.entries().encodeInto(write.update(), ENCODED_BYTES_PER_SLICE)) {
+            return Stage.Outcome.YIELDED;
+        }
+        encoding = null;
+        isWriting = true;
+        services.writer().write(write.update(), () -> onWritten(write));
+        return null;
+    }
+
+    void close() {
+        isClosed = true;
+    }
+
+    private boolean isDue(boolean isInStep) {
+        long dirtyBytes = state.dirtyBytes() + output.unwrittenBytes();
+        long limitBytes = services.scheduler().dirtyLimitBytes();
+        return output.unwrittenBytes() > MAX_UNWRITTEN_OUTPUT_BYTES
+                || (isInStep ? dirtyBytes > limitBytes : dirtyBytes > limitBytes / 2 || (isRequested && !isWriting));
+    }
+
+    private PendingWrite startCheckpoint(long completedCut) {
+        StoreUpdate update = new StoreUpdate();
+        writeOutput(completedCut, update);
+        long retainedCut = ledger.trim(firstNeededCut);
+        if (retainedCut > firstRetainedCut) {
+            firstRetainedCut = retainedCut;
+            output.forEachLog(log -> log.releaseBefore(retainedCut, update));
+        }
+        var checkpoint = new StageCheckpoint(completedCut, firstRetainedCut, ledger.getExtents());
+        update.put(stageId.toCheckpointKey(), StageCheckpoint.CODEC.encode(checkpoint));
+        checkpointCut = completedCut;
+        isRequested = false;
+        return new PendingWrite(update, state.startWriteBack());
+    }
+
+    private PendingWrite startSpill(long currentCut) {
+        StoreUpdate update = new StoreUpdate();
+        writeOutput(currentCut, update);
+        if (state.dirtyBytes() <= services.scheduler().dirtyLimitBytes() * 3 / 4) {
+            return new PendingWrite(update, null);
+        }
+        update.delete(stageId.toCheckpointKey());
+        isRequested = true;
+        return new PendingWrite(update, state.startWriteBack());
+    }
+
+    private void writeOutput(long lastCut, StoreUpdate update) {
+        ledger.add(lastCut, output.unwrittenBytes());
+        output.writeSegments(update);
+    }
+
+    private void onWritten(PendingWrite write) {
+        if (isClosed) {
+            return;
+        }
+        if (write.entries() != null) {
+            write.entries().onWritten();
+        }
+        output.forEachLog(OutputLog::onWritten);
+        writtenCheckpointCut = checkpointCut;
+        isWriting = false;
+        services.scheduler().wake();
+    }
+}

@@ -1,0 +1,90 @@
+package io.lockstep.projector.stage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.StepContext;
+import io.lockstep.projector.operator.ViewChanges;
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.Subscription;
+import io.lockstep.storage.RowCodec;
+import java.util.List;
+
+/** Merges the streams that all partitions of an earlier stage send to this partition, in partition order. */
+public final class ExchangeReceiver extends Operator implements StageInput {
+    private final StepContext context;
+    private final List<Subscription> subscriptions;
+    private final int columnCount;
+    private ChangeReader changes = new ChangeReader(new byte[0]);
+    private int sourceIndex;
+    private long cut;
+
+    public ExchangeReceiver(StepContext context, List<Subscription> subscriptions, int columnCount) {
+        this.context = context;
+        this.subscriptions = subscriptions;
+        this.columnCount = columnCount;
+    }
+
+    @Override
+    public Readiness prepareStep(long nextCut) {
+        cut = nextCut;
+        boolean isAvailable = true;
+        boolean isChanged = false;
+        for (Subscription subscription : subscriptions) {
+            Frame frame;
+            while ((frame = subscription.peek()) != null && frame.cut() < cut) {
+                checkState(
+                        frame.payload().length == 0, "changes of cut %s were skipped before cut %s", frame.cut(), cut);
+                subscription.poll();
+            }
+            isAvailable &= frame != null;
+            isChanged |= frame != null && frame.cut() == cut && frame.payload().length > 0;
+        }
+        return !isAvailable ? Readiness.UNAVAILABLE : isChanged ? Readiness.CHANGED : Readiness.UNCHANGED;
+    }
+
+    @Override
+    public PollResult poll() {
+        while (!context.shouldYield()) {
+            if (!changes.next()) {
+                if (sourceIndex == subscriptions.size()) {
+                    sourceIndex = 0;
+                    return PollResult.END;
+                }
+                if (!openNextFrame()) {
+                    break;
+                }
+            } else if (changes.channel() == ChangeFormat.ERROR_CHANNEL) {
+                context.emitError(ViewChanges.ERROR_CODEC.decode(changes.copyValue()), changes.weight());
+            } else {
+                Object[] row = new Object[columnCount];
+                RowCodec.decodeInto(changes.payload(), changes.valueOffset(), changes.valueLength(), null, row);
+                return emit(row, changes.weight());
+            }
+        }
+        return PollResult.PENDING;
+    }
+
+    @Override
+    public void close() {
+        subscriptions.forEach(Subscription::close);
+    }
+
+    private boolean openNextFrame() {
+        Subscription subscription = subscriptions.get(sourceIndex);
+        Frame frame = subscription.peek();
+        if (frame == null) {
+            return false;
+        }
+        if (frame.cut() == cut) {
+            subscription.poll();
+            changes = new ChangeReader(frame.payload());
+        }
+        if (frame.cut() > cut || frame.isLast()) {
+            sourceIndex++;
+        }
+        return true;
+    }
+}

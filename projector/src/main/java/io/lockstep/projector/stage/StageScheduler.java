@@ -1,0 +1,121 @@
+package io.lockstep.projector.stage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.projector.output.StreamPublisher;
+import io.lockstep.projector.state.StateCache;
+import io.lockstep.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+
+/**
+ * Shares one event loop among the stages of a node. A loop iteration runs every stage that keeps up, and one slice of
+ * one backlogged stage (a build, a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
+ */
+public final class StageScheduler {
+    private static final long MIN_DIRTY_LIMIT_BYTES = 16 << 10;
+    private static final long MAX_DIRTY_LIMIT_BYTES = 128 << 20;
+
+    /** When other work keeps the loop for longer than this between two slices, builds pause for as long. */
+    private static final long BUSY_LOOP_NANOS = MILLISECONDS.toNanos(2);
+
+    private static final long MAX_BUILD_PAUSE_NANOS = MILLISECONDS.toNanos(5);
+
+    private final EventLoop loop;
+    private final LongSupplier latestCut;
+    private final StateCache cache;
+    private final StreamPublisher publisher;
+    private final long dirtyBudgetBytes;
+    private final ArrayDeque<Stage> waitingStages = new ArrayDeque<>();
+    private final ArrayDeque<Stage> backloggedStages = new ArrayDeque<>();
+    private long dirtyLimitBytes;
+    private boolean isRoundScheduled;
+    private boolean isBacklogScheduled;
+
+    /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. */
+    public StageScheduler(
+            EventLoop loop,
+            LongSupplier latestCut,
+            StateCache cache,
+            StreamPublisher publisher,
+            long dirtyBudgetBytes) {
+        this.loop = loop;
+        this.latestCut = latestCut;
+        this.cache = cache;
+        this.publisher = publisher;
+        this.dirtyBudgetBytes = dirtyBudgetBytes;
+    }
+
+    /** Runs the waiting stages and sends their frames, once, after the events of this loop iteration. */
+    public void wake() {
+        if (!isRoundScheduled) {
+            isRoundScheduled = true;
+            loop.executeAfterEvents(this::runWaitingStages);
+        }
+    }
+
+    long getNowNanos() {
+        return loop.nowNanos();
+    }
+
+    long dirtyLimitBytes() {
+        return dirtyLimitBytes;
+    }
+
+    void add(Stage stage) {
+        waitingStages.add(stage);
+        divideDirtyBudget();
+        wake();
+    }
+
+    void remove(Stage stage) {
+        waitingStages.remove(stage);
+        backloggedStages.remove(stage);
+        divideDirtyBudget();
+    }
+
+    private void divideDirtyBudget() {
+        int stageCount = Math.max(1, waitingStages.size() + backloggedStages.size());
+        dirtyLimitBytes = Math.clamp(dirtyBudgetBytes / 2 / stageCount, MIN_DIRTY_LIMIT_BYTES, MAX_DIRTY_LIMIT_BYTES);
+    }
+
+    private void runWaitingStages() {
+        isRoundScheduled = false;
+        for (int remaining = waitingStages.size(); remaining > 0; remaining--) {
+            runSlice(waitingStages.remove());
+        }
+        finishRound(0);
+    }
+
+    private void runBackloggedStage(long dueNanos) {
+        isBacklogScheduled = false;
+        Stage stage = backloggedStages.poll();
+        if (stage != null) {
+            long delayNanos = loop.nowNanos() - dueNanos;
+            runSlice(stage);
+            boolean isThrottled =
+                    delayNanos > BUSY_LOOP_NANOS && backloggedStages.stream().allMatch(Stage::isInitialStep);
+            finishRound(isThrottled ? Math.min(delayNanos, MAX_BUILD_PAUSE_NANOS) : 0);
+        }
+    }
+
+    private void runSlice(Stage stage) {
+        Stage.Outcome outcome = stage.runSlice(latestCut.getAsLong());
+        (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
+    }
+
+    private void finishRound(long pauseNanos) {
+        publisher.sendFrames();
+        cache.evictExcess();
+        if (isBacklogScheduled || backloggedStages.isEmpty()) {
+            return;
+        }
+        isBacklogScheduled = true;
+        long dueNanos = loop.nowNanos() + pauseNanos;
+        if (pauseNanos > 0) {
+            loop.schedule(pauseNanos, () -> runBackloggedStage(dueNanos));
+        } else {
+            loop.execute(() -> runBackloggedStage(dueNanos));
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package io.lockstep.projector.stage;
+
+import io.lockstep.projector.output.StreamPublisher;
+import io.lockstep.projector.state.StateCache;
+import io.lockstep.projector.state.StoreWriter;
+import io.lockstep.storage.StateStore;
+
+/** What all stages of a node share. {@code outputRetentionBytes} limits the stored output of each stage. */
+public record StageServices(
+        StateStore store,
+        StoreWriter writer,
+        StateCache cache,
+        StreamPublisher publisher,
+        StageScheduler scheduler,
+        long outputRetentionBytes) {}

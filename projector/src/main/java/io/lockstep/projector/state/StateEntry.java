@@ -1,0 +1,66 @@
+package io.lockstep.projector.state;
+
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.ByteKey;
+
+/**
+ * The decoded value of one stored key. A reference stays valid until the end of the current slice; to modify the entry
+ * in a later slice, {@link #pin} it.
+ */
+public abstract class StateEntry {
+    /** The entry, its key objects and its hash table node. */
+    private static final int OVERHEAD_BYTES = 128;
+
+    final StateTable<?> table;
+    final ByteKey key;
+    boolean isDirty;
+    boolean isReferenced;
+    boolean isQueuedForEviction;
+    int pinCount;
+    int accountedBytes;
+
+    protected StateEntry(StateTable<?> table, ByteKey key) {
+        this.table = table;
+        this.key = key;
+    }
+
+    /** Returns whether the entry equals an absent one, so that its key is deleted from the store. */
+    protected abstract boolean isEmpty();
+
+    protected abstract void write(ByteWriter output);
+
+    /** Restores into a new entry what {@link #write} wrote. */
+    protected abstract void read(ByteReader input);
+
+    /** Returns the approximate heap size of the subclass's fields, in constant time. */
+    protected abstract int estimateBytes();
+
+    public final byte[] keyBytes() {
+        return key.bytes();
+    }
+
+    /** Must follow every modification. */
+    public final void markDirty() {
+        table.state().onModified(this, updateAccounting());
+    }
+
+    /** Prevents eviction until the matching {@link #unpin}. */
+    public final void pin() {
+        pinCount++;
+    }
+
+    public final void unpin() {
+        if (--pinCount == 0) {
+            table.state().cache().offerForEviction(this);
+        }
+    }
+
+    /** Returns the growth in bytes since the previous call. */
+    final int updateAccounting() {
+        int growth = OVERHEAD_BYTES + key.bytes().length + estimateBytes() - accountedBytes;
+        accountedBytes += growth;
+        table.state().addCachedBytes(growth);
+        return growth;
+    }
+}
