@@ -19,6 +19,7 @@
     <module>shard</module>
     <module>projector</module>
     <module>view</module>
+    <module>audit</module>
     <module>gateway</module>
     <module>server</module>
     <module>bench</module>

@@ -61,6 +61,9 @@ final class AggregateOperator implements Operator {
         if (!isInputConsumed) {
             consumeInput();
         }
+        if (outputIndex == 0) {
+            accumulateSortedArguments();
+        }
         if (outputIndex >= groups.size()) {
             releaseGroups();
             return overflowOutput.nextRow();
@@ -81,15 +84,18 @@ final class AggregateOperator implements Operator {
                 accumulateRow(group, row);
             }
         }
+        if (overflow != null) {
+            overflow.finishWriting();
+        }
+        isInputConsumed = true;
+    }
+
+    private void accumulateSortedArguments() {
         sortedArgumentsBySlot.forEach((slotIndex, arguments) -> {
             for (Object[] entry = arguments.nextEntry(); entry != null; entry = arguments.nextEntry()) {
                 addArguments(groups.get(((Long) entry[0]).intValue()).accumulators()[slotIndex], entry, 1);
             }
         });
-        if (overflow != null) {
-            overflow.finishWriting();
-        }
-        isInputConsumed = true;
     }
 
     private Object @Nullable [] readInputRow() {

@@ -52,6 +52,7 @@ final class SessionFunctions {
             pg_try_advisory_lock pg_try_advisory_xact_lock pg_advisory_unlock(int4, int4): bool
             pg_advisory_unlock_all(): void
             pg_sleep(float8): void
+            lockstep.verify(regclass): jsonb
             """;
 
     private SessionFunctions() {}

@@ -1,6 +1,7 @@
 package io.lockstep.sql.type;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.math.LongMath;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.time.ZoneOffset;
@@ -14,7 +15,7 @@ import java.util.regex.Pattern;
 final class IntervalFormat {
     private static final String NUMBER = "([+-]?(?:\\d{1,18}(?:\\.\\d*)?|\\.\\d+))";
     private static final Pattern TERM =
-            Pattern.compile("[ ,@]*+(?:([+-]?)(\\d{1,9}):([0-5]?\\d)(?::([0-5]?\\d(?:\\.\\d*)?))?(?![\\d:])|" + NUMBER
+            Pattern.compile("[ ,@]*+(?:([+-]?)(\\d{1,10}):([0-5]?\\d)(?::([0-5]?\\d(?:\\.\\d*)?))?(?![\\d:])|" + NUMBER
                     + "(?: *([a-z]+)|$|( )(?=[+-]?\\d+:)))");
     private static final Pattern ISO =
             Pattern.compile("p(?=.)(?:#y)?(?:#m)?(?:#w)?(?:#d)?(?:t(?:#h)?(?:#m)?(?:#s)?)?".replace("#", NUMBER));
@@ -62,10 +63,11 @@ final class IntervalFormat {
     }
 
     private static Interval convertClockTime(Matcher term) {
-        long micros = Long.parseLong(term.group(2)) * DateTimes.MICROS_PER_HOUR
-                + Long.parseLong(term.group(3)) * DateTimes.MICROS_PER_MINUTE
+        long micros = Long.parseLong(term.group(3)) * DateTimes.MICROS_PER_MINUTE
                 + (term.group(4) == null ? 0 : Math.round(Double.parseDouble(term.group(4)) * 1e6));
-        return new Interval(0, 0, term.group(1).equals("-") ? -micros : micros);
+        long hourMicros = LongMath.saturatedMultiply(Long.parseLong(term.group(2)), DateTimes.MICROS_PER_HOUR);
+        Interval magnitude = new Interval(0, 0, hourMicros).add(new Interval(0, 0, micros));
+        return term.group(1).equals("-") ? magnitude.negate() : magnitude;
     }
 
     private static Interval convertQuantity(String number, String unit, String input) {

@@ -1,0 +1,43 @@
+package io.lockstep.audit;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.audit.AuditPlacement;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ControllerClient;
+import io.lockstep.protocol.shard.ShardScanner;
+import io.lockstep.protocol.view.LocalViews;
+import io.lockstep.protocol.view.client.RoutingViewClient;
+import io.lockstep.protocol.view.client.ViewAuditClient;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.executor.MemoryPool;
+
+/** The audit of one node: workers for audits on demand, and the scheduler of the continuous audit. */
+public final class AuditHost {
+    private AuditHost() {}
+
+    public static void start(NodeRuntime runtime, ClusterView cluster, long memoryBudgetBytes) {
+        MemoryPool memory = new MemoryPool(memoryBudgetBytes);
+        for (int i = 0; i < AuditPlacement.WORKERS_PER_NODE; i++) {
+            int lane = Service.AUDIT.lane() + i;
+            EventLoop loop = runtime.loop(lane);
+            loop.execute(() -> {
+                AuditContext context = new AuditContext(
+                        runtime,
+                        loop,
+                        cluster,
+                        new ControllerClient(runtime, lane, cluster),
+                        new ShardScanner(runtime, lane, cluster),
+                        new RoutingViewClient(runtime, lane, cluster, LocalViews.NONE),
+                        new ViewAuditClient(runtime, lane),
+                        memory);
+                RpcEndpoint.bind(
+                        runtime.network(), Service.AUDIT.addressOn(runtime.nodeId(), lane), new AuditWorker(context));
+                if (lane == Service.AUDIT.lane()) {
+                    new AuditScheduler(context).schedulePass();
+                }
+            });
+        }
+    }
+}

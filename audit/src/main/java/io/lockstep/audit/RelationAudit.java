@@ -1,0 +1,177 @@
+package io.lockstep.audit;
+
+import io.lockstep.protocol.cluster.AuditRecord;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogObject;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Audits every dataflow of one relation at the latest cut.
+ *
+ * <ol>
+ *   <li>Digests the reference query and, meanwhile, every replica. Each replica also compares its disk with its memory.
+ *   <li>If digests differ, reads the differing buckets from the replicas.
+ *   <li>Starts the repair, which discards the rows of those replicas.
+ *   <li>Runs the reference query again to name the differing rows, and records the result.
+ * </ol>
+ *
+ * <p>A background audit cannot do steps 2 and 4, so it hands a difference over to a detailed audit at a new cut.
+ */
+final class RelationAudit {
+    private static final Logger LOG = LoggerFactory.getLogger(RelationAudit.class);
+
+    private final AuditContext context;
+    private final int relationId;
+    private final AuditMode mode;
+    private final Consumer<AuditRecord> onFinished;
+    private final Consumer<SqlError> onError;
+    private final Cut cut;
+    private final String relationName;
+    private final List<DataflowAudit> dataflows;
+    private final Cancellable tablePin;
+    private final Cancellable viewPin;
+    private boolean isStopped;
+
+    private RelationAudit(
+            AuditContext context,
+            int relationId,
+            AuditMode mode,
+            Consumer<AuditRecord> onFinished,
+            Consumer<SqlError> onError) {
+        this.context = context;
+        this.relationId = relationId;
+        this.mode = mode;
+        this.onFinished = onFinished;
+        this.onError = onError;
+        cut = context.cluster().latestCut();
+        ClusterMetadata metadata = context.cluster().metadata();
+        CatalogObject relation = metadata.catalog().findRelation(relationId);
+        relationName = relation == null ? Integer.toString(relationId) : relation.name();
+        dataflows = metadata.dataflows().values().stream()
+                .filter(dataflow -> dataflow.definition().relationId() == relationId
+                        && !dataflow.definition().isChangeFeed()
+                        && dataflow.isReadableAt(cut.number()))
+                .map(dataflow -> new DataflowAudit(context, dataflow, cut, mode))
+                .toList();
+        tablePin = context.scanner().pin(cut);
+        viewPin = context.views().pinCut(cut.number());
+    }
+
+    static Cancellable start(
+            AuditContext context,
+            int relationId,
+            AuditMode mode,
+            Consumer<AuditRecord> onFinished,
+            Consumer<SqlError> onError) {
+        RelationAudit audit = new RelationAudit(context, relationId, mode, onFinished, onError);
+        context.loop().execute(audit.guardStep(audit::computeDigests));
+        return audit::stop;
+    }
+
+    private void computeDigests() {
+        Runnable onSideDone = Steps.createCountdown(2, guardStep(this::compareDigests));
+        Steps.runSequentially(
+                dataflows, (dataflow, onDone) -> dataflow.computeExpectedDigests(onDone, this::fail), onSideDone);
+        Steps.runConcurrently(dataflows, DataflowAudit::fetchReplicaDigests, guardStep(() -> {
+            if (mode == AuditMode.BACKGROUND) {
+                viewPin.cancel();
+            }
+            Steps.runSequentially(dataflows, DataflowAudit::verifyReplicaStorage, onSideDone);
+        }));
+    }
+
+    private void compareDigests() {
+        dataflows.forEach(DataflowAudit::compareDigests);
+        if (mode == AuditMode.BACKGROUND && listChecks().stream().anyMatch(ReplicaCheck::hasDifferingRows)) {
+            start(context, relationId, AuditMode.DETAILED, this::onDetailedAuditFinished, _ -> repairAndFinish());
+        } else {
+            Steps.runConcurrently(dataflows, DataflowAudit::fetchSamples, this::repairAndFinish);
+        }
+    }
+
+    private void onDetailedAuditFinished(AuditRecord audit) {
+        if (audit.mismatchCount() == 0) {
+            // Later writes have hidden the difference, but its cause may remain.
+            repairAndFinish();
+        } else {
+            stop();
+            onFinished.accept(audit);
+        }
+    }
+
+    /** Repairs a known difference even if the audit has been cancelled. */
+    private void repairAndFinish() {
+        Repairs.start(
+                context,
+                relationId,
+                listChecks(),
+                guardStep(() -> Steps.runSequentially(dataflows, DataflowAudit::completeSamples, this::finish)));
+    }
+
+    private void finish() {
+        AuditFindings findings = new AuditFindings();
+        dataflows.forEach(dataflow -> dataflow.reportTo(findings));
+        if (findings.getMismatchCount() > 0) {
+            LOG.error(
+                    "{} has {} differing rows at cut {}; see lockstep.audits",
+                    relationName,
+                    findings.getMismatchCount(),
+                    cut.number());
+        } else if (dataflows.isEmpty() || !dataflows.stream().allMatch(DataflowAudit::coversAllPartitions)) {
+            fail(new SqlError(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "a partition of \"" + relationName + "\" has no readable replica at cut " + cut.number())
+                    .withDetail(findings.getDetail()));
+            return;
+        }
+        stop();
+        countOutcome(findings.getMismatchCount() == 0 ? "equal" : "different");
+        AuditRecord audit =
+                findings.toRecord(relationName, cut.number(), context.loop().wallClockMicros());
+        context.controller().recordAudit(audit, () -> onFinished.accept(audit), error -> {
+            LOG.warn("Could not record the audit of {}: {}", relationName, error.message());
+            onFinished.accept(audit);
+        });
+    }
+
+    private void fail(SqlError error) {
+        stop();
+        countOutcome("failed");
+        onError.accept(error);
+    }
+
+    private void stop() {
+        isStopped = true;
+        dataflows.forEach(DataflowAudit::cancel);
+        tablePin.cancel();
+        viewPin.cancel();
+    }
+
+    private Runnable guardStep(Runnable step) {
+        return () -> {
+            if (!isStopped) {
+                step.run();
+            }
+        };
+    }
+
+    private List<ReplicaCheck> listChecks() {
+        return dataflows.stream()
+                .flatMap(dataflow -> dataflow.getChecks().stream())
+                .toList();
+    }
+
+    private void countOutcome(String outcome) {
+        context.runtime()
+                .metrics()
+                .counter("lockstep.audits", "outcome", outcome)
+                .increment();
+    }
+}

@@ -1,0 +1,161 @@
+package io.lockstep.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.view.ReplicaId;
+import io.lockstep.protocol.view.RowDigests;
+import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one audit has learned about one view replica. */
+final class ReplicaCheck {
+    /** Bounds the rows that are held in memory to name the differences. */
+    private static final int MAX_SAMPLE_ROWS = 20_000;
+
+    private final AuditContext context;
+    private final DataflowDefinition definition;
+    private final ReplicaId replica;
+    private final long cut;
+    private final RowDifference difference = new RowDifference();
+    private final BitSet sampledBuckets = new BitSet();
+    private @Nullable RowDigests digests;
+    private @Nullable SqlError error;
+    private boolean isStorageDamaged;
+    private List<Integer> differingBuckets = List.of();
+
+    ReplicaCheck(AuditContext context, DataflowDefinition definition, ReplicaId replica, long cut) {
+        this.context = context;
+        this.definition = definition;
+        this.replica = replica;
+        this.cut = cut;
+    }
+
+    ReplicaId replica() {
+        return replica;
+    }
+
+    boolean hasDigests() {
+        return digests != null;
+    }
+
+    boolean hasDifferingRows() {
+        return !differingBuckets.isEmpty();
+    }
+
+    boolean needsRepair() {
+        return hasDifferingRows() || isStorageDamaged;
+    }
+
+    void fetchDigests(int bucketCount, AuditMode mode, Runnable onDone) {
+        if (!context.cluster().metadata().isLive(replica.nodeId())) {
+            createErrorHandler(onDone).accept(new SqlError(SqlState.CANNOT_CONNECT_NOW, "the node is down"));
+            return;
+        }
+        context.replicas()
+                .computeDigests(
+                        replica,
+                        definition.plan().types().size(),
+                        cut,
+                        bucketCount,
+                        mode.getPagePauseNanos(),
+                        result -> {
+                            digests = result;
+                            onDone.run();
+                        },
+                        createErrorHandler(onDone));
+    }
+
+    void verifyStorage(AuditMode mode, Runnable onDone) {
+        if (error != null) {
+            onDone.run();
+            return;
+        }
+        context.replicas()
+                .verifyStorage(
+                        replica,
+                        mode.getPagePauseNanos(),
+                        isEqual -> {
+                            isStorageDamaged = !isEqual;
+                            onDone.run();
+                        },
+                        createErrorHandler(onDone));
+    }
+
+    void compareDigests(RowDigests expected) {
+        if (digests != null) {
+            differingBuckets = expected.findDifferingBuckets(digests);
+        }
+    }
+
+    /** Reads the replica's rows in as many differing buckets as the sample can hold. */
+    void fetchSample(RowDigests expected, Runnable onDone) {
+        List<Integer> buckets = new ArrayList<>();
+        long sampleRowCount = 0;
+        for (int bucket : differingBuckets) {
+            long rowCount = Math.max(
+                    expected.rowCounts()[bucket], requireNonNull(digests).rowCounts()[bucket]);
+            if (sampleRowCount + rowCount <= MAX_SAMPLE_ROWS) {
+                buckets.add(bucket);
+                sampleRowCount += rowCount;
+            }
+        }
+        context.replicas()
+                .readBucketRows(
+                        replica,
+                        definition.plan().types().size(),
+                        cut,
+                        new RowEncoding.BucketRows(expected.rowCounts().length, buckets),
+                        MAX_SAMPLE_ROWS,
+                        rows -> {
+                            buckets.forEach(sampledBuckets::set);
+                            rows.forEach(difference::addActualRow);
+                            onDone.run();
+                        },
+                        createErrorHandler(onDone));
+    }
+
+    void addExpectedRow(Object[] row, int partition, int bucket) {
+        if (partition == replica.partition() && sampledBuckets.get(bucket)) {
+            difference.addExpectedRow(row);
+        }
+    }
+
+    /** Reports the findings. {@code isSampleComplete} is whether all expected rows were added. */
+    void reportTo(AuditFindings findings, boolean isSampleComplete) {
+        String subject = "node " + replica.nodeId() + ", generation " + replica.dataflowId() + ", partition "
+                + replica.partition() + ": ";
+        if (error != null) {
+            findings.addFinding(0, subject + "not fully compared: " + error.message());
+        }
+        if (isStorageDamaged) {
+            findings.addFinding(1, subject + "the rows on disk differ from those in memory");
+        }
+        int unsampledBucketCount = differingBuckets.size() - (isSampleComplete ? sampledBuckets.cardinality() : 0);
+        if (unsampledBucketCount > 0) {
+            findings.addFinding(
+                    unsampledBucketCount,
+                    subject + "unlisted rows differ in " + unsampledBucketCount + " hash buckets");
+        }
+        if (isSampleComplete) {
+            for (RowDifference.Entry entry : difference.listEntries()) {
+                findings.addFinding(
+                        Math.abs(entry.surplus()),
+                        subject + entry.describe(definition.plan().types(), definition.keys()));
+            }
+        }
+    }
+
+    private Consumer<SqlError> createErrorHandler(Runnable onDone) {
+        return cause -> {
+            error = cause;
+            onDone.run();
+        };
+    }
+}
