@@ -1,0 +1,115 @@
+package io.lockstep.gateway;
+
+import io.lockstep.gateway.frontend.ClientRegistry;
+import io.lockstep.gateway.frontend.LaneBackend;
+import io.lockstep.gateway.session.CutWaiters;
+import io.lockstep.gateway.session.GatewayMetrics;
+import io.lockstep.gateway.session.Lane;
+import io.lockstep.gateway.session.NodeResources;
+import io.lockstep.gateway.session.SequenceCache;
+import io.lockstep.pgwire.BufferPool;
+import io.lockstep.pgwire.PgConnection;
+import io.lockstep.pgwire.ScramVerifier;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ControllerClient;
+import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardScanner;
+import io.lockstep.protocol.view.ViewClient;
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.executor.MemoryPool;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The role that serves SQL clients. It has no durable state, and each connection stays on one event loop. */
+public final class Gateway {
+    /** The administrator of a new cluster. */
+    public static final String BOOTSTRAP_USER = "lockstep";
+
+    private static final long BYTES_PER_TABLE_SCAN = 4 << 20;
+    private static final int MIN_CONCURRENT_TABLE_SCANS = 32;
+
+    private final NodeRuntime runtime;
+    private final ClusterView cluster;
+    private final IntFunction<ViewClient> viewClients;
+    private final NodeResources resources;
+    private final Semaphore largeMessageBytes;
+    private final ClientRegistry clients = new ClientRegistry();
+    /** Each element is created and used by the event loop with its index. */
+    private final @Nullable LaneBackend[] backends;
+
+    /**
+     * Creates the role.
+     *
+     * @param viewClients creates the client of a lane, and is called on that lane's loop
+     * @param secretRandom the thread-safe source of nonces, salts and cancel keys: a {@code SecureRandom} in production
+     */
+    public Gateway(
+            NodeRuntime runtime,
+            ClusterView cluster,
+            IntFunction<ViewClient> viewClients,
+            RandomGenerator secretRandom,
+            long memoryBytes) {
+        this.runtime = runtime;
+        this.cluster = cluster;
+        this.viewClients = viewClients;
+        Semaphore scanPermits = new Semaphore(
+                Math.clamp(memoryBytes / BYTES_PER_TABLE_SCAN, MIN_CONCURRENT_TABLE_SCANS, Integer.MAX_VALUE));
+        this.resources = new NodeResources(
+                new GatewayMetrics(runtime.metrics()),
+                new MemoryPool(memoryBytes / 2),
+                scanPermits,
+                new SequenceCache(),
+                secretRandom,
+                runtime.loop(0).wallClockMicros());
+        this.largeMessageBytes =
+                new Semaphore(Math.clamp(memoryBytes / 4, PgConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
+        this.backends = new LaneBackend[runtime.loopCount()];
+        var _ = runtime.metrics().gauge("lockstep.gateway.connections", clients, ClientRegistry::size);
+    }
+
+    /** Returns the catalog of a new cluster, whose only user is {@link #BOOTSTRAP_USER}. */
+    public static Catalog createInitialCatalog(String password, RandomGenerator secretRandom) {
+        String verifier = ScramVerifier.fromPassword(password, secretRandom).encode();
+        return Catalog.EMPTY
+                .apply(new CatalogChange.CreateUser(BOOTSTRAP_USER, verifier, Privilege.ADMIN))
+                .withVersion(0);
+    }
+
+    /** Starts serving {@code connection}. Call it on the connection's event loop. */
+    public ConnectionHandler accept(Connection connection) {
+        int index = connection.lane() % backends.length;
+        LaneBackend backend = backends[index];
+        if (backend == null) {
+            backend = new LaneBackend(createLane(index), clients, new BufferPool(largeMessageBytes));
+            backends[index] = backend;
+        }
+        return backend.accept(connection);
+    }
+
+    public boolean isCaughtUp() {
+        return cluster.isConnected();
+    }
+
+    private Lane createLane(int lane) {
+        EventLoop loop = runtime.loop(lane);
+        return new Lane(
+                runtime,
+                lane,
+                loop,
+                cluster,
+                new ControllerClient(runtime, lane, cluster),
+                new ShardClient(runtime, lane, cluster),
+                new ShardScanner(runtime, lane, cluster),
+                viewClients.apply(lane),
+                new CutWaiters(cluster, loop),
+                resources);
+    }
+}

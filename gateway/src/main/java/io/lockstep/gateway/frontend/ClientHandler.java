@@ -1,0 +1,267 @@
+package io.lockstep.gateway.frontend;
+
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.statement.ParsedStatement;
+import io.lockstep.gateway.statement.Portal;
+import io.lockstep.gateway.statement.PreparedStatement;
+import io.lockstep.gateway.statement.StatementCache;
+import io.lockstep.gateway.statement.StatementExecutor;
+import io.lockstep.gateway.statement.StatementRegistry;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.pgwire.BindMessage;
+import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.pgwire.FrontendHandler;
+import io.lockstep.pgwire.PgConnection;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Connects the protocol messages of one client to its session. A step that completes synchronously costs nothing extra;
+ * any other suspends the connection until it completes.
+ */
+final class ClientHandler implements FrontendHandler {
+    private static final SqlError CANCELLED =
+            new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    private static final SqlError TIMED_OUT =
+            new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    private static final SqlError DISCONNECTED = new SqlError(SqlState.CONNECTION_FAILURE, "connection to client lost");
+    private static final SqlError IDLE_TOO_LONG = new SqlError(
+            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
+
+    private final Session session;
+    private final PgConnection connection;
+    private final StatementRegistry registry;
+    private final StatementExecutor executor;
+    private final Runnable closeListener;
+    private Cancellable idleTimer = Cancellable.NONE;
+    private boolean isRunning;
+    private boolean isDisconnected;
+
+    ClientHandler(Session session, StatementCache cache, Runnable closeListener) {
+        this.session = session;
+        this.connection = session.connection();
+        this.registry = new StatementRegistry(session, cache);
+        this.executor = new StatementExecutor(session, registry);
+        this.closeListener = closeListener;
+    }
+
+    /** Handles a cancel request. Thread-safe. */
+    void cancelStatement() {
+        session.lane().loop().execute(() -> {
+            if (isRunning) {
+                session.cancellation().cancel(CANCELLED);
+            }
+        });
+    }
+
+    @Override
+    public void onQuery(String sql) {
+        cancelIdleTimer();
+        registry.closeStatement("");
+        runStep(new SimpleQuery(session, registry, executor).execute(sql).thenCompose(_ -> finishRequest()));
+    }
+
+    @Override
+    public void onParse(String statementName, String sql, int[] parameterTypeOids) {
+        cancelIdleTimer();
+        if (statementName.isEmpty()) {
+            registry.closeStatement("");
+        }
+        ParsedStatement parsed = registry.parse(sql, resolveTypes(parameterTypeOids));
+        runStep(registry.prepareWhenCurrent(parsed).thenAccept(statement -> {
+            registry.addStatement(statementName, statement);
+            executor.addUndoAction(() -> registry.closeStatement(statementName));
+            BackendMessages.writeParseComplete(session.output());
+        }));
+    }
+
+    @Override
+    public void onBind(BindMessage message) {
+        cancelIdleTimer();
+        PreparedStatement statement = registry.getStatement(message.statementName());
+        Object[] parameters = message.readParameters(
+                statement.parameterTypes(), session.settings().timeZone());
+        registry.addPortal(
+                message.portalName(),
+                new Portal(
+                        statement,
+                        parameters,
+                        message.readResultFormats(statement.columns().size())));
+        BackendMessages.writeBindComplete(session.output());
+        runStep(Futures.DONE);
+    }
+
+    @Override
+    public void onDescribeStatement(String statementName) {
+        PreparedStatement statement = registry.getStatement(statementName);
+        BackendMessages.writeParameterDescription(session.output(), statement.parameterTypes());
+        statement.describeResult(session.output(), FormatCodes.TEXT);
+        runStep(Futures.DONE);
+    }
+
+    @Override
+    public void onDescribePortal(String portalName) {
+        Portal portal = registry.getPortal(portalName);
+        portal.statement().describeResult(session.output(), portal.formats());
+        runStep(Futures.DONE);
+    }
+
+    @Override
+    public void onExecute(String portalName, int maxRowCount) {
+        cancelIdleTimer();
+        runStep(executor.execute(registry.getPortal(portalName), maxRowCount));
+    }
+
+    @Override
+    public void onCloseStatement(String statementName) {
+        registry.closeStatement(statementName);
+        BackendMessages.writeCloseComplete(session.output());
+        runStep(Futures.DONE);
+    }
+
+    @Override
+    public void onClosePortal(String portalName) {
+        registry.closePortal(portalName);
+        BackendMessages.writeCloseComplete(session.output());
+        runStep(Futures.DONE);
+    }
+
+    @Override
+    public void onFlush() {
+        runStep(executor.flushWrites().thenRun(connection.output()::requestFlush));
+    }
+
+    @Override
+    public void onSync() {
+        cancelIdleTimer();
+        runStep(finishRequest());
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+        // The writes before the failed message have to run first: their replies, or their own error, come before it.
+        awaitStep(executor.flushWrites()
+                .handle((_, earlier) -> Futures.toSqlError(earlier == null ? failure : earlier))
+                .thenCompose(this::reportError));
+    }
+
+    @Override
+    public void onDisconnect() {
+        isDisconnected = true;
+        if (isRunning) {
+            session.cancellation().cancel(DISCONNECTED);
+        } else {
+            // A write may close the connection in the middle of a statement.
+            session.lane().loop().execute(() -> {
+                if (isRunning) {
+                    session.cancellation().cancel(DISCONNECTED);
+                } else {
+                    releaseSession();
+                }
+            });
+        }
+    }
+
+    void sendReadyForQuery() {
+        Transaction transaction = session.transaction();
+        ByteWriter out = session.output();
+        session.parameters().reportChanges(out);
+        BackendMessages.writeReadyForQuery(out, transaction.isFailed() ? 'E' : transaction.isInBlock() ? 'T' : 'I');
+        connection.output().requestFlush();
+        long timeoutNanos = session.settings().idleInTransactionTimeoutNanos();
+        if (timeoutNanos > 0 && transaction.isInBlock()) {
+            cancelIdleTimer();
+            idleTimer = session.lane().loop().schedule(timeoutNanos, () -> connection.terminate(IDLE_TOO_LONG));
+        }
+    }
+
+    private CompletableFuture<Void> finishRequest() {
+        CompletableFuture<Void> outcome = executor.sync();
+        if (!Futures.hasSucceeded(outcome)) {
+            return outcome.thenRun(this::sendReadyForQuery);
+        }
+        sendReadyForQuery();
+        return outcome;
+    }
+
+    private CompletableFuture<Void> reportError(SqlError error) {
+        session.lane().resources().metrics().countError(error.sqlState());
+        boolean endsRequest = connection.sendError(error);
+        return session.transaction().abort().thenRun(() -> {
+            if (endsRequest) {
+                sendReadyForQuery();
+            }
+        });
+    }
+
+    private void runStep(CompletableFuture<Void> step) {
+        awaitStep(
+                Futures.hasSucceeded(step)
+                        ? executor.flushWritesIfFull()
+                        : step.thenCompose(_ -> executor.flushWritesIfFull()));
+    }
+
+    private void awaitStep(CompletableFuture<Void> step) {
+        if (Futures.hasSucceeded(step)) {
+            return;
+        }
+        isRunning = true;
+        connection.suspend();
+        long timeoutNanos = session.settings().statementTimeoutNanos();
+        Cancellable timeout = timeoutNanos == 0
+                ? Cancellable.NONE
+                : session.lane()
+                        .loop()
+                        .schedule(timeoutNanos, () -> session.cancellation().cancel(TIMED_OUT));
+        Futures.addCallback(step, failure -> {
+            timeout.cancel();
+            isRunning = false;
+            if (failure != null) {
+                onError(failure);
+            }
+            if (isRunning) {
+                return;
+            }
+            session.cancellation().reset();
+            if (isDisconnected) {
+                releaseSession();
+            } else {
+                connection.resume();
+            }
+        });
+    }
+
+    private void cancelIdleTimer() {
+        idleTimer.cancel();
+        idleTimer = Cancellable.NONE;
+    }
+
+    private void releaseSession() {
+        cancelIdleTimer();
+        registry.closePortals(true);
+        var _ = session.transaction().rollBack();
+        var _ = session.getAdvisoryLocks().releaseSessionLocks();
+        closeListener.run();
+    }
+
+    private static List<SqlType> resolveTypes(int[] typeOids) {
+        List<SqlType> types = new ArrayList<>(typeOids.length);
+        for (int oid : typeOids) {
+            SqlType type = SqlType.findByOid(oid);
+            if (type == null) {
+                throw SqlException.unsupported("the parameter type with OID " + oid);
+            }
+            types.add(type);
+        }
+        return types;
+    }
+}

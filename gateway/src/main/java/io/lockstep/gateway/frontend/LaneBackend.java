@@ -1,0 +1,90 @@
+package io.lockstep.gateway.frontend;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.session.Lane;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.statement.StatementCache;
+import io.lockstep.pgwire.Backend;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.pgwire.BufferPool;
+import io.lockstep.pgwire.FrontendHandler;
+import io.lockstep.pgwire.PgConnection;
+import io.lockstep.pgwire.ScramVerifier;
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.User;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates the clients of one event loop and opens their sessions. */
+public final class LaneBackend implements Backend {
+    private final Lane lane;
+    private final ClientRegistry clients;
+    private final BufferPool buffers;
+    private final StatementCache statements = new StatementCache();
+
+    public LaneBackend(Lane lane, ClientRegistry clients, BufferPool buffers) {
+        this.lane = lane;
+        this.clients = clients;
+        this.buffers = buffers;
+    }
+
+    public ConnectionHandler accept(Connection connection) {
+        return new PgConnection(connection, lane.loop(), buffers, this);
+    }
+
+    @Override
+    public @Nullable ScramVerifier findVerifier(String user, boolean isLoopback) {
+        Catalog catalog = lane.cluster().metadata().catalog();
+        if (catalog.users().isEmpty()) {
+            if (!isLoopback) {
+                throw new SqlException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                        "a cluster without users accepts only loopback connections");
+            }
+            return null;
+        }
+        User entry = catalog.findUser(user);
+        return entry == null
+                ? decodeVerifier(catalog.users().getFirst()).deriveMockVerifier(user)
+                : decodeVerifier(entry);
+    }
+
+    @Override
+    public RandomGenerator secretRandom() {
+        return lane.resources().secretRandom();
+    }
+
+    @Override
+    public FrontendHandler openSession(PgConnection connection, Map<String, String> startupParameters) {
+        String database = startupParameters.getOrDefault("database", Session.DATABASE_NAME);
+        if (!database.equals(Session.DATABASE_NAME)) {
+            throw new SqlException(SqlState.INVALID_CATALOG_NAME, "database \"" + database + "\" does not exist")
+                    .withHint("The only database is \"" + Session.DATABASE_NAME + "\".");
+        }
+        int processId = clients.allocateProcessId();
+        int secretKey = secretRandom().nextInt();
+        Session session = new Session(lane, connection, processId, requireNonNull(startupParameters.get("user")));
+        session.parameters().initialize(startupParameters);
+        ClientHandler handler = new ClientHandler(session, statements, () -> clients.remove(processId));
+        clients.add(processId, secretKey, handler);
+        session.parameters().reportChanges(session.output());
+        BackendMessages.writeBackendKeyData(session.output(), processId, secretKey);
+        handler.sendReadyForQuery();
+        return handler;
+    }
+
+    @Override
+    public void cancelStatement(int processId, int secretKey) {
+        clients.cancelStatement(processId, secretKey);
+    }
+
+    private static ScramVerifier decodeVerifier(User user) {
+        return requireNonNull(ScramVerifier.tryDecode(user.scramVerifier()), user.name());
+    }
+}

@@ -1,0 +1,144 @@
+package io.lockstep.gateway.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.session.Lane;
+import io.lockstep.gateway.token.Token;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.TableRowSource;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.executor.ExecutionResources;
+import io.lockstep.sql.executor.QueryExecution;
+import io.lockstep.sql.executor.RowPage;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.executor.ScanProvider;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Supplies the executor with the tables, views and system relations of one query. */
+final class ClusterScans implements ScanProvider {
+    private final StatementContext context;
+    private final Lane lane;
+    private final @Nullable Cut cut;
+    private final Map<Integer, List<Object[]>> lockedRows;
+    private final Set<ByteKey> lockedKeys;
+
+    /**
+     * Creates a provider.
+     *
+     * @param cut null if the query reads no table, and at most one view once
+     * @param lockedRows by table id, the rows under the transaction's keys, which replace those at the cut
+     */
+    ClusterScans(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
+        this.context = context;
+        this.lane = context.session().lane();
+        this.cut = cut;
+        this.lockedRows = lockedRows;
+        this.lockedKeys = Set.copyOf(context.session().transaction().getLockedKeys());
+    }
+
+    static RowSource execute(Plan plan, StatementContext context, ScanProvider scans) {
+        Lane lane = context.session().lane();
+        return new QueryExecution(
+                plan,
+                context,
+                scans,
+                new ExecutionResources(
+                        lane.loop(), lane.runtime().disk(), lane.resources().queryMemory()));
+    }
+
+    /** Returns the dataflow that answers {@code query}, or null if a table's shards are the better source. */
+    static @Nullable IndexAccess chooseIndex(ClusterMetadata metadata, ScanQuery query, long cutNumber) {
+        IndexAccess index = IndexAccess.choose(metadata, query, cutNumber);
+        if (query.scan() instanceof Plan.TableScan scan) {
+            return index != null
+                            && index.path().getScore()
+                                    > query.getAccessPath(scan.table().getPrimaryKeyOrder())
+                                            .getScore()
+                    ? index
+                    : null;
+        }
+        if (index == null) {
+            throw cutNumber == IndexAccess.CURRENT_CUT
+                    ? new SqlException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "view \"" + query.scan().name() + "\" has no readable generation")
+                    : new SqlException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            "snapshot too old: view \"" + query.scan().name() + "\" has no generation for cut "
+                                    + cutNumber);
+        }
+        return index;
+    }
+
+    @Override
+    public RowSource openScan(ScanQuery query) {
+        if (query.scan() instanceof Plan.SystemScan scan) {
+            return RowSources.fromFuture(SystemViews.fetchRows(context.session(), scan.name()));
+        }
+        if (query.scan() instanceof Plan.TableScan(Table table, var _) && lockedRows.containsKey(table.id())) {
+            ScanQuery unlimited = new ScanQuery(
+                    Plans.scanTable(table),
+                    query.filter(),
+                    List.of(),
+                    null,
+                    null,
+                    Plans.getColumnReferences(Plans.scanTable(table)));
+            return RowSources.mapPages(openStoredRows(unlimited), page -> replaceLockedRows(table, page));
+        }
+        return openStoredRows(query);
+    }
+
+    /** Drops the sort if the index has the order, so that a LIMIT stops the scan early. */
+    @Override
+    public @Nullable RowSource openQuery(ScanQuery query) {
+        if (!(query.scan() instanceof Plan.ViewScan scan)
+                || query.order().isEmpty()
+                || !requireNonNull(findIndex(query)).isOrdered(query)) {
+            return null;
+        }
+        UnaryOperator<Expression> toScanColumns =
+                expression -> Expressions.remapColumns(expression, scan.columns()::indexOf);
+        Plan limited = new Plan.Limit(
+                new Plan.Filter(scan, toScanColumns.apply(query.filter())), query.limit(), query.offset());
+        return execute(
+                new Plan.Project(
+                        limited, query.outputs().stream().map(toScanColumns).toList()),
+                context,
+                _ -> openStoredRows(query));
+    }
+
+    private RowSource openStoredRows(ScanQuery query) {
+        IndexAccess index = findIndex(query);
+        return index == null
+                ? new TableRowSource(lane.scanner(), requireNonNull(cut), query, context)
+                : new IndexRowSource(context, query, index, cut == null ? Token.NO_CUT : cut.number());
+    }
+
+    private @Nullable IndexAccess findIndex(ScanQuery query) {
+        return chooseIndex(lane.cluster().metadata(), query, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
+    }
+
+    private RowPage replaceLockedRows(Table table, RowPage page) {
+        List<Object[]> rows = new ArrayList<>(page.rows());
+        rows.removeIf(row -> lockedKeys.contains(new ByteKey(KeyCodec.encodeValue(row[table.getShardKeyColumn()]))));
+        if (page.isLast()) {
+            rows.addAll(lockedRows.getOrDefault(table.id(), List.of()));
+        }
+        return new RowPage(rows, page.isLast());
+    }
+}

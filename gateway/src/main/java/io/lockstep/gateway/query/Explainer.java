@@ -1,0 +1,98 @@
+package io.lockstep.gateway.query;
+
+import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.BoundStatement;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.PlanPrinter;
+import io.lockstep.sql.plan.ScanQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** EXPLAIN: the plan, and for each scan where its rows come from and how consistent they are. */
+public final class Explainer {
+    private final Session session;
+    private final Catalog catalog;
+
+    private Explainer(Session session) {
+        this.session = session;
+        this.catalog = session.transaction().getCatalog();
+    }
+
+    public static List<Object[]> explain(Session session, BoundStatement statement) {
+        Explainer explainer = new Explainer(session);
+        List<String> lines = switch (statement.command()) {
+            case Command.Query query -> explainer.explainQuery(query.plan());
+            case Command.Write write -> explainer.explainWrite(write);
+            default -> throw SqlException.unsupported("EXPLAIN " + statement.tag());
+        };
+        return lines.stream().map(line -> new Object[] {line}).toList();
+    }
+
+    private List<String> explainQuery(Plan plan) {
+        boolean isKeyedRead = new PreparedQuery(catalog, plan, false).isKeyedRead(session);
+        return PlanPrinter.print(plan, query -> describeScan(query, isKeyedRead));
+    }
+
+    private List<String> explainWrite(Command.Write write) {
+        List<String> lines = new ArrayList<>();
+        lines.add(write.plan().getClass().getSimpleName() + " on "
+                + catalog.getTable(write.plan().tableId()).name());
+        lines.add("  Route: the shard leader of "
+                + (write.source() == null ? "one shard key value" : "each input row's shard key value"));
+        if (write.source() != null) {
+            explainQuery(write.source()).forEach(line -> lines.add("  " + line));
+        }
+        return lines;
+    }
+
+    private List<String> describeScan(ScanQuery query, boolean isKeyedRead) {
+        if (query.scan() instanceof Plan.SystemScan) {
+            return List.of();
+        }
+        if (isKeyedRead) {
+            return List.of("Read: linearizable, from the leader of one shard");
+        }
+        IndexAccess access =
+                ClusterScans.chooseIndex(session.lane().cluster().metadata(), query, IndexAccess.CURRENT_CUT);
+        if (access == null) {
+            AccessPath path =
+                    query.getAccessPath(((Plan.TableScan) query.scan()).table().getPrimaryKeyOrder());
+            return List.of("Read: scan at one cut, of "
+                    + (path.prefix().isEmpty() ? "all shards" : "the shards of the given keys"));
+        }
+        DataflowDefinition definition = access.dataflow().definition();
+        Index index = catalog.findIndex(definition.indexId());
+        List<String> notes = new ArrayList<>();
+        notes.add("Read: "
+                + (access.path().prefix().isEmpty() ? "scan at one cut, of all partitions" : "index range at one cut"));
+        notes.add("Index: " + (index == null ? "(implicit)" : index.name())
+                + (access.isOrdered(query) ? "" : ", followed by a sort"));
+        if (query.scan() instanceof Plan.ViewScan scan) {
+            notes.addAll(describeLayout(catalog.getView(scan.viewId()), definition));
+        }
+        return notes;
+    }
+
+    private static List<String> describeLayout(View view, DataflowDefinition definition) {
+        IndexLayout layout =
+                IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        StringJoiner flat = new StringJoiner(", ", "Flat columns: ", "").setEmptyValue("Flat columns: (none)");
+        StringJoiner lookup = new StringJoiner(", ", "Lookup columns: ", "").setEmptyValue("Lookup columns: (none)");
+        for (int i = 0; i < layout.outputs().size(); i++) {
+            boolean isFlat =
+                    Expressions.getReferencedColumns(layout.outputs().get(i)).length() <= layout.spineColumnCount();
+            (isFlat ? flat : lookup).add(view.columns().get(i).name());
+        }
+        return List.of(flat.toString(), lookup.toString());
+    }
+}

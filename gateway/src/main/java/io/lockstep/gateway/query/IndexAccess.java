@@ -1,0 +1,105 @@
+package io.lockstep.gateway.query;
+
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.KeyRange;
+import io.lockstep.sql.plan.KeyRangeEvaluator;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ScanQuery;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The best way to answer a {@link ScanQuery} from the indexes that dataflows maintain. */
+final class IndexAccess {
+    /** Stands for the present in {@link #choose}: exactly the active dataflows are readable at this cut. */
+    static final long CURRENT_CUT = Dataflow.NEVER - 1;
+
+    private static final Object[] NO_ROW = {};
+
+    private final Dataflow dataflow;
+    private final AccessPath path;
+    private final KeyRangeEvaluator ranges;
+    private final @Nullable Evaluator limit;
+    private final @Nullable Evaluator offset;
+
+    private IndexAccess(Dataflow dataflow, AccessPath path, ScanQuery query) {
+        this.dataflow = dataflow;
+        this.path = path;
+        this.ranges = new KeyRangeEvaluator(path);
+        this.limit = query.limit() == null ? null : ExpressionCompiler.compile(query.limit());
+        this.offset = query.offset() == null ? null : ExpressionCompiler.compile(query.offset());
+    }
+
+    /** Returns null if the relation has no dataflow that is readable at {@code cutNumber}. */
+    static @Nullable IndexAccess choose(ClusterMetadata metadata, ScanQuery query, long cutNumber) {
+        int relationId = query.scan() instanceof Plan.ViewScan view
+                ? view.viewId()
+                : ((Plan.TableScan) query.scan()).table().id();
+        int lastColumn = query.scan().columns().stream().reduce(-1, Math::max);
+        return metadata.dataflows().values().stream()
+                .filter(dataflow ->
+                        dataflow.definition().relationId() == relationId && dataflow.isReadableAt(cutNumber))
+                .filter(dataflow -> !dataflow.definition().isChangeFeed()
+                        && lastColumn < dataflow.definition().plan().types().size())
+                .map(dataflow -> new IndexAccess(
+                        dataflow, query.getAccessPath(dataflow.definition().keys()), query))
+                .max(Comparator.comparingInt(access -> access.path.getScore()))
+                .orElse(null);
+    }
+
+    Dataflow dataflow() {
+        return dataflow;
+    }
+
+    AccessPath path() {
+        return path;
+    }
+
+    int partitionCount() {
+        return dataflow.definition().viewPartitions();
+    }
+
+    /** Returns whether reading the ranges one after another yields the query's order. */
+    boolean isOrdered(ScanQuery query) {
+        return !path.needsSort()
+                && (query.order().isEmpty()
+                        || partitionCount() == 1
+                        || !path.prefix().isEmpty());
+    }
+
+    List<KeyRange> evaluateRanges(EvaluationContext context) {
+        return ranges.evaluate(context);
+    }
+
+    long evaluateLimit(EvaluationContext context) {
+        return evaluateRowCount(
+                limit, context, ReadRequest.NO_LIMIT, SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT");
+    }
+
+    long evaluateOffset(EvaluationContext context) {
+        return evaluateRowCount(offset, context, 0, SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET");
+    }
+
+    private static long evaluateRowCount(
+            @Nullable Evaluator evaluator,
+            EvaluationContext context,
+            long defaultValue,
+            String sqlState,
+            String clause) {
+        if (evaluator == null || !(evaluator.evaluate(NO_ROW, context) instanceof Long rowCount)) {
+            return defaultValue;
+        }
+        if (rowCount < 0) {
+            throw new SqlException(sqlState, clause + " must not be negative");
+        }
+        return rowCount;
+    }
+}

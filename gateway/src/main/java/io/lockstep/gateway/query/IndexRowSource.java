@@ -1,0 +1,123 @@
+package io.lockstep.gateway.query;
+
+import com.google.common.math.LongMath;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.token.Token;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.PreparedRead;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.executor.RowPage;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.plan.KeyRange;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the key ranges of an index one after another, as rows with the ordinals of the indexed relation. Without a
+ * given cut, the first page chooses the cut of all the others.
+ */
+final class IndexRowSource implements RowSource {
+    private record PartitionRange(int partition, KeyRange range) {}
+
+    private final Session session;
+    private final IndexAccess access;
+    private final List<Integer> columns;
+    private final int rowWidth;
+    private final PreparedRead read;
+    private final ArrayDeque<PartitionRange> ranges = new ArrayDeque<>();
+    private final long rowLimitPerRange;
+    private long cut;
+    private @Nullable ReadRequest continuation;
+    private Cancellable pendingRead = Cancellable.NONE;
+    private Cancellable pin = Cancellable.NONE;
+
+    /** Creates a source at exactly {@code cut}, or at any cut that covers the token if it is {@link Token#NO_CUT}. */
+    IndexRowSource(StatementContext context, ScanQuery query, IndexAccess access, long cut) {
+        this.session = context.session();
+        this.access = access;
+        this.cut = cut;
+        this.columns = query.scan().columns();
+        this.rowWidth = query.scan() instanceof Plan.TableScan scan
+                ? scan.table().columns().size()
+                : access.dataflow().definition().plan().types().size();
+        this.read = session.lane()
+                .views()
+                .prepare(new ReadShape(access.dataflow().id(), columns, new RowEncoding.StoredRows()));
+        this.rowLimitPerRange = access.path().hasResidual() || access.path().needsSort()
+                ? ReadRequest.NO_LIMIT
+                : LongMath.saturatedAdd(access.evaluateLimit(context), access.evaluateOffset(context));
+        for (KeyRange range : access.evaluateRanges(context)) {
+            IntStream partitions = range.partitionKey() == null
+                    ? IntStream.range(0, access.partitionCount())
+                    : IntStream.of(KeyCodec.partitionOfValue(range.partitionKey(), access.partitionCount()));
+            partitions.forEach(partition -> ranges.add(new PartitionRange(partition, range)));
+        }
+    }
+
+    @Override
+    public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
+        if (isExhausted()) {
+            onPage.accept(new RowPage(List.of(), true));
+            return;
+        }
+        ReadRequest request = continuation != null ? continuation : createRequest(ranges.removeFirst());
+        pendingRead = read.read(
+                request,
+                session.settings().waitTimeoutNanos(),
+                new PageCallback(page -> onPage.accept(convertPage(page)), onError));
+    }
+
+    @Override
+    public void close() {
+        pendingRead.cancel();
+        pin.cancel();
+    }
+
+    private boolean isExhausted() {
+        return continuation == null && ranges.isEmpty();
+    }
+
+    private ReadRequest createRequest(PartitionRange next) {
+        boolean isExact = cut != Token.NO_CUT;
+        long requestedCut = isExact
+                ? cut
+                : Math.max(session.token().minimumCut(), access.dataflow().activeFromCut());
+        return new ReadRequest(
+                next.partition,
+                next.range.start(),
+                next.range.end(),
+                access.path().isBackward(),
+                0,
+                rowLimitPerRange,
+                requestedCut,
+                isExact);
+    }
+
+    private RowPage convertPage(Page page) {
+        continuation = page.next();
+        if (cut == Token.NO_CUT) {
+            cut = page.cut();
+            session.token().addReadCut(cut);
+            pin = isExhausted() ? Cancellable.NONE : session.lane().views().pinCut(cut);
+        }
+        List<Object[]> rows = page.decodeRows();
+        rows.replaceAll(values -> {
+            Object[] row = new Object[rowWidth];
+            for (int i = 0; i < values.length; i++) {
+                row[columns.get(i)] = values[i];
+            }
+            return row;
+        });
+        return new RowPage(rows, isExhausted());
+    }
+}

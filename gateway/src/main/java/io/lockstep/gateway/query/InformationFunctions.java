@@ -1,0 +1,57 @@
+package io.lockstep.gateway.query;
+
+import com.google.common.base.Splitter;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.settings.Setting;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.system.SystemCatalog;
+import io.lockstep.sql.type.DateTimes;
+import io.lockstep.storage.KeyCodec;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that only read the session or the catalog. */
+public final class InformationFunctions {
+    private InformationFunctions() {}
+
+    public static @Nullable Object call(Session session, String name, Object[] arguments) {
+        return switch (name) {
+            case "version" -> "PostgreSQL " + session.settings().get(Setting.SERVER_VERSION) + " (Lockstep)";
+            case "current_database", "current_catalog" -> Session.DATABASE_NAME;
+            case "current_schema" -> "public";
+            case "current_schemas" -> (boolean) arguments[0] ? List.of("pg_catalog", "public") : List.of("public");
+            case "current_user", "current_role", "session_user", "user" -> session.user();
+            case "current_setting" ->
+                arguments.length > 1 && (boolean) arguments[1]
+                        ? session.parameters().find((String) arguments[0])
+                        : session.parameters().get((String) arguments[0]);
+            case "pg_backend_pid" -> (long) session.processId();
+            case "pg_is_in_recovery" -> false;
+            case "pg_postmaster_start_time" ->
+                DateTimes.fromUnixMicros(session.lane().resources().startTimeMicros());
+            case "lockstep.shard_of" -> (long) session.lane().shards().shardOf(KeyCodec.encodeValue(arguments[0]));
+            case "has_table_privilege", "has_schema_privilege", "has_database_privilege" ->
+                Splitter.on(',')
+                        .trimResults()
+                        .splitToStream((String) arguments[arguments.length - 1])
+                        .map(InformationFunctions::parsePrivilege)
+                        .anyMatch(session::hasPrivilege);
+            default -> {
+                if (!SystemCatalog.hasFunction(name)) {
+                    throw SqlException.unsupported("function " + name);
+                }
+                yield new SystemCatalog(session.transaction().getCatalog()).callFunction(name, arguments);
+            }
+        };
+    }
+
+    private static Privilege parsePrivilege(String name) {
+        return switch (name.toLowerCase(Locale.ROOT)) {
+            case "select", "usage", "connect" -> Privilege.READ;
+            case "insert", "update", "delete" -> Privilege.WRITE;
+            default -> Privilege.ADMIN;
+        };
+    }
+}

@@ -1,0 +1,206 @@
+package io.lockstep.gateway.query;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.Snapshot;
+import io.lockstep.gateway.session.Transaction;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.PreparedRead;
+import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.KeyRange;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.storage.KeyCodec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hot path: a query that is exactly one key range of a view index. The replica writes the DataRow messages, and if
+ * it is local and current it writes them straight into the connection's output within the call.
+ */
+public final class PageRead {
+    private static final int MAX_CACHED_ENCODINGS = 8;
+
+    private final ScanQuery query;
+    private final long catalogVersion;
+    private final List<Integer> columns;
+    private final Map<FormatCodes, PreparedRead> preparedReads = new HashMap<>();
+    private long metadataVersion = -1;
+    private @Nullable IndexAccess access;
+
+    private PageRead(ScanQuery query, long catalogVersion) {
+        this.query = query;
+        this.catalogVersion = catalogVersion;
+        this.columns = query.outputs().stream()
+                .map(output -> ((Expression.Column) output).index())
+                .toList();
+    }
+
+    static @Nullable PageRead match(@Nullable ScanQuery query, Catalog catalog) {
+        boolean isMatch = query != null
+                && query.scan() instanceof Plan.ViewScan
+                && query.outputs().stream().allMatch(Expression.Column.class::isInstance);
+        return isMatch ? new PageRead(requireNonNull(query), catalog.version()) : null;
+    }
+
+    /** Writes the rows and CommandComplete. Returns null, having done nothing, if the general path must run. */
+    public @Nullable CompletableFuture<Void> tryExecute(Session session, Object[] parameters, FormatCodes formats) {
+        ClusterMetadata metadata = session.lane().cluster().metadata();
+        if (metadata.version() != metadataVersion) {
+            resolveIndex(metadata);
+        }
+        IndexAccess index = access;
+        if (index == null) {
+            return null;
+        }
+        PreparedRead read = prepareRead(session, index, formats);
+        Transaction transaction = session.transaction();
+        transaction.recordReadWithoutLock();
+        boolean isLatest = session.settings().readsLatest();
+        if (transaction.holdsOneCut()) {
+            return transaction.acquireSnapshot(isLatest).thenCompose(snapshot -> {
+                PreparedQuery.checkCatalogVersion(snapshot, catalogVersion);
+                return readRange(session, index, read, parameters, snapshot);
+            });
+        }
+        CompletableFuture<Void> coverage = session.token().awaitCoverage(isLatest);
+        return Futures.hasSucceeded(coverage)
+                ? readRange(session, index, read, parameters, null)
+                : coverage.thenCompose(_ -> readRange(session, index, read, parameters, null));
+    }
+
+    private static CompletableFuture<Void> readRange(
+            Session session, IndexAccess index, PreparedRead read, Object[] parameters, @Nullable Snapshot snapshot) {
+        StatementContext context = new StatementContext(session, parameters);
+        long limit = index.evaluateLimit(context);
+        long offset = index.evaluateOffset(context);
+        List<KeyRange> ranges = index.evaluateRanges(context);
+        if (ranges.isEmpty()) {
+            return complete(session, 0);
+        }
+        KeyRange range = ranges.getFirst();
+        int partition = index.partitionCount() == 1
+                ? 0
+                : KeyCodec.partitionOfValue(range.partitionKey(), index.partitionCount());
+        long cut = snapshot != null
+                ? snapshot.cut().number()
+                : Math.max(session.token().minimumCut(), index.dataflow().activeFromCut());
+        ReadRequest request = new ReadRequest(
+                partition, range.start(), range.end(), index.path().isBackward(), offset, limit, cut, snapshot != null);
+        Page page = read.tryRead(request, session.output());
+        if (page != null && page.next() == null) {
+            session.token().addReadCut(page.cut());
+            return complete(session, page.rowCount());
+        }
+        return new Pager(session, read, request).run(page);
+    }
+
+    private static CompletableFuture<Void> complete(Session session, long rowCount) {
+        BackendMessages.writeCommandComplete(session.output(), "SELECT", rowCount);
+        return Futures.DONE;
+    }
+
+    private void resolveIndex(ClusterMetadata metadata) {
+        metadataVersion = metadata.version();
+        IndexAccess best = metadata.catalog().version() == catalogVersion
+                ? IndexAccess.choose(metadata, query, IndexAccess.CURRENT_CUT)
+                : null;
+        if (best == null
+                || access == null
+                || best.dataflow().id() != access.dataflow().id()) {
+            preparedReads.clear();
+        }
+        access = best != null && isSingleRange(best) ? best : null;
+    }
+
+    private static boolean isSingleRange(IndexAccess index) {
+        AccessPath path = index.path();
+        return !path.hasResidual()
+                && !path.needsSort()
+                && path.prefix().stream().noneMatch(AccessPath.KeyValue::isList)
+                && (index.partitionCount() == 1 || !path.prefix().isEmpty());
+    }
+
+    /** A statement is compiled for one time zone, so only the formats vary. */
+    private PreparedRead prepareRead(Session session, IndexAccess index, FormatCodes formats) {
+        PreparedRead read = preparedReads.get(formats);
+        if (read == null) {
+            if (preparedReads.size() == MAX_CACHED_ENCODINGS) {
+                preparedReads.clear();
+            }
+            List<Boolean> binaryFlags = IntStream.range(0, columns.size())
+                    .mapToObj(formats::isBinary)
+                    .toList();
+            RowEncoding encoding = new RowEncoding.DataRows(
+                    binaryFlags, session.settings().timeZone().getId());
+            read = session.lane().views().prepare(new ReadShape(index.dataflow().id(), columns, encoding));
+            preparedReads.put(formats, read);
+        }
+        return read;
+    }
+
+    /** Continues a read that has to wait, go to another node, or return more than one page. */
+    private static final class Pager {
+        private final Session session;
+        private final PreparedRead read;
+        private @Nullable ReadRequest nextRequest;
+        private @Nullable Cancellable pin;
+        private long rowCount;
+
+        Pager(Session session, PreparedRead read, ReadRequest request) {
+            this.session = session;
+            this.read = read;
+            this.nextRequest = request;
+        }
+
+        CompletableFuture<Void> run(@Nullable Page firstPage) {
+            if (firstPage != null) {
+                addPage(firstPage);
+            }
+            return Futures.repeatWhile(
+                            () -> nextRequest != null,
+                            () -> session.drainOutputIfFull().thenCompose(_ -> readPage()))
+                    .whenComplete((_, _) -> {
+                        if (pin != null) {
+                            pin.cancel();
+                        }
+                    })
+                    .thenCompose(_ -> complete(session, rowCount));
+        }
+
+        private CompletableFuture<Void> readPage() {
+            return session.cancellation()
+                    .<Page>start(page -> read.read(
+                            requireNonNull(nextRequest),
+                            session.settings().waitTimeoutNanos(),
+                            new PageCallback(page::complete, Futures.failing(page))))
+                    .thenAccept(this::addPage);
+        }
+
+        private void addPage(Page page) {
+            session.output().writeBytes(page.rows());
+            session.token().addReadCut(page.cut());
+            rowCount += page.rowCount();
+            session.recordProgress();
+            nextRequest = page.next();
+            if (nextRequest != null && pin == null) {
+                pin = session.lane().views().pinCut(page.cut());
+            }
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package io.lockstep.gateway.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.gateway.session.Snapshot;
+import io.lockstep.gateway.session.Transaction;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.KeyRangeEvaluator;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A query plan with the decision of where its rows come from. It belongs to one event loop. */
+public final class PreparedQuery {
+    private final Catalog catalog;
+    private final Plan plan;
+    private final boolean requiresLatest;
+    private final List<Plan.Scan> storedScans;
+    private final @Nullable ScanQuery wholeQuery;
+    /** The key ranges of the table scans that name their shard key values. */
+    private final List<AccessPath> keyedPaths = new ArrayList<>();
+
+    private final @Nullable KeyedRead keyedRead;
+    private final boolean needsSnapshot;
+    private final boolean hasSideEffects;
+
+    /** Prepares {@code plan}. If {@code requiresLatest}, a scan reflects all acknowledged writes in any session. */
+    public PreparedQuery(Catalog catalog, Plan plan, boolean requiresLatest) {
+        this.catalog = catalog;
+        this.plan = plan;
+        this.requiresLatest = requiresLatest;
+        storedScans = Plans.getScans(plan).stream()
+                .filter(scan -> !(scan instanceof Plan.SystemScan))
+                .toList();
+        wholeQuery = ScanQuery.match(plan);
+        collectKeyedPaths(plan);
+        boolean scansOnce = storedScans.size() == 1
+                && !containsExpression(
+                        plan,
+                        node -> node instanceof Expression.Subquery subquery
+                                && !subquery.arguments().isEmpty());
+        Expression shardKey =
+                scansOnce && !keyedPaths.isEmpty() ? keyedPaths.getFirst().getPartitionKey() : null;
+        keyedRead = shardKey == null ? null : new KeyedRead(catalog, shardKey);
+        needsSnapshot = !scansOnce || storedScans.getFirst() instanceof Plan.TableScan;
+        hasSideEffects =
+                containsExpression(plan, node -> Expressions.usesSession(node) && Expressions.isVolatile(node));
+    }
+
+    /** Returns the fast form of this query, if it may have one. */
+    public @Nullable PageRead createPageRead() {
+        return PageRead.match(wholeQuery, catalog);
+    }
+
+    public boolean readsStoredRows() {
+        return !storedScans.isEmpty();
+    }
+
+    /** Returns whether the leader of one shard answers the query. */
+    public boolean isKeyedRead(Session session) {
+        return keyedRead != null && !session.transaction().holdsOneCut();
+    }
+
+    /** Starts an execution. It fails with {@link ShardResult#STALE_PLAN} if the statement must be planned again. */
+    public CompletableFuture<RowSource> open(Session session, Object[] parameters) {
+        StatementContext context = new StatementContext(session, parameters);
+        if (!hasSideEffects) {
+            return openSource(context);
+        }
+        List<Object[]> rows = new ArrayList<>();
+        return context.runRestartable(() -> openSource(context)
+                        .thenCompose(source -> RowSources.collectRows(session, source))
+                        .thenAccept(rows::addAll))
+                .thenApply(_ -> RowSource.of(rows));
+    }
+
+    public CompletableFuture<List<Object[]>> collectRows(Session session, Object[] parameters) {
+        return open(session, parameters).thenCompose(source -> RowSources.collectRows(session, source));
+    }
+
+    static void checkCatalogVersion(Snapshot snapshot, long catalogVersion) {
+        if (snapshot.catalog().version() != catalogVersion) {
+            throw new SqlException(ShardResult.STALE_PLAN);
+        }
+    }
+
+    private CompletableFuture<RowSource> openSource(StatementContext context) {
+        Session session = context.session();
+        if (storedScans.isEmpty()) {
+            return CompletableFuture.completedFuture(execute(context, null, Map.of()));
+        }
+        if (keyedRead != null && isKeyedRead(session)) {
+            return wholeQuery != null
+                    ? keyedRead.readRows(context, wholeQuery).thenApply(RowSource::of)
+                    : CompletableFuture.completedFuture(
+                            ClusterScans.execute(plan, context, keyedRead.asScanProvider(context)));
+        }
+        Transaction transaction = session.transaction();
+        if (transaction.locksReads() && keyedPaths.size() == storedScans.size()) {
+            evaluateShardKeys(context).forEach(key -> transaction.enqueue(key, null));
+            return readLockedRows(session)
+                    .thenApply(rows -> ClusterScans.execute(
+                            plan,
+                            context,
+                            query -> RowSource.of(rows.getOrDefault(
+                                    ((Plan.TableScan) query.scan()).table().id(), List.of()))));
+        }
+        transaction.recordReadWithoutLock();
+        boolean isLatest = requiresLatest || session.settings().readsLatest();
+        if (!needsSnapshot && !transaction.holdsOneCut()) {
+            return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, Map.of()));
+        }
+        return readLockedRows(session)
+                .thenCompose(lockedRows -> coverKeyedShards(context)
+                        .thenCompose(_ -> transaction.acquireSnapshot(isLatest))
+                        .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows)));
+    }
+
+    private RowSource executeAtSnapshot(
+            StatementContext context, Snapshot snapshot, Map<Integer, List<Object[]>> lockedRows) {
+        Session session = context.session();
+        Semaphore permits = session.lane().resources().scanPermits();
+        int permitCount =
+                storedScans.stream().filter(Plan.TableScan.class::isInstance).count() > keyedPaths.size() ? 1 : 0;
+        try {
+            checkCatalogVersion(snapshot, catalog.version());
+            if (!permits.tryAcquire(permitCount)) {
+                throw new SqlException(
+                        SqlState.INSUFFICIENT_RESOURCES, "too many table scans are running on this node");
+            }
+        } catch (SqlException e) {
+            session.transaction().releaseSnapshot(snapshot);
+            throw e;
+        }
+        session.token().addReadCut(snapshot.cut().number());
+        return RowSources.addCloseAction(execute(context, snapshot.cut(), lockedRows), () -> {
+            permits.release(permitCount);
+            session.transaction().releaseSnapshot(snapshot);
+        });
+    }
+
+    private RowSource execute(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
+        return ClusterScans.execute(plan, context, new ClusterScans(context, cut, lockedRows));
+    }
+
+    /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */
+    private CompletableFuture<Void> coverKeyedShards(StatementContext context) {
+        Session session = context.session();
+        if (session.transaction().getHeldSnapshot() != null) {
+            return Futures.DONE;
+        }
+        return CompletableFuture.allOf(evaluateShardKeys(context)
+                .map(key -> session.lane().shards().shardOf(key.bytes()))
+                .distinct()
+                .map(session.token()::readPosition)
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private Stream<ByteKey> evaluateShardKeys(StatementContext context) {
+        return keyedPaths.stream()
+                .flatMap(path -> new KeyRangeEvaluator(path).evaluate(context).stream())
+                .map(range -> new ByteKey(KeyCodec.encodeValue(range.partitionKey())));
+    }
+
+    /** Reads the scanned tables under the transaction's own keys, since no cut has its uncommitted writes. */
+    private CompletableFuture<Map<Integer, List<Object[]>>> readLockedRows(Session session) {
+        Transaction transaction = session.transaction();
+        Map<Integer, List<ShardCall>> calls = new TreeMap<>();
+        for (Plan.Scan scan : transaction.getLockedKeys().isEmpty() ? List.<Plan.Scan>of() : storedScans) {
+            if (scan instanceof Plan.TableScan(Table table, var _) && table.hasPrimaryKey()) {
+                calls.computeIfAbsent(table.id(), _ -> enqueueTableRead(transaction, table));
+            }
+        }
+        return transaction
+                .flush()
+                .thenApply(_ -> ImmutableMap.copyOf(Maps.transformValues(
+                        calls,
+                        tableCalls -> tableCalls.stream()
+                                .flatMap(call -> call.getResult().decodeRows().stream())
+                                .toList())));
+    }
+
+    private List<ShardCall> enqueueTableRead(Transaction transaction, Table table) {
+        ShardPlan allRows = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(Plans.scanTable(table))));
+        List<ShardCall> calls = new ArrayList<>();
+        for (ByteKey key : transaction.getLockedKeys()) {
+            calls.add(ShardCall.ofQuery(new ShardStatement(allRows, new Object[0])));
+            transaction.enqueue(key, calls.getLast());
+        }
+        return calls;
+    }
+
+    private void collectKeyedPaths(Plan node) {
+        ScanQuery query = ScanQuery.match(node);
+        if (query == null) {
+            Plans.getInputs(node).forEach(this::collectKeyedPaths);
+            Plans.getExpressions(node)
+                    .forEach(root -> Expressions.forEachNode(root, expression -> {
+                        if (expression instanceof Expression.Subquery subquery
+                                && subquery.arguments().isEmpty()) {
+                            collectKeyedPaths(subquery.plan());
+                        }
+                    }));
+        } else if (query.scan() instanceof Plan.TableScan scan) {
+            AccessPath path = query.getAccessPath(scan.table().getPrimaryKeyOrder());
+            if (!path.prefix().isEmpty()) {
+                keyedPaths.add(path);
+            }
+        }
+    }
+
+    private static boolean containsExpression(Plan root, Predicate<Expression> predicate) {
+        List<Expression> expressions = new ArrayList<>();
+        Plans.forEachNode(root, node -> expressions.addAll(Plans.getExpressions(node)));
+        return expressions.stream().anyMatch(expression -> Expressions.anyMatch(expression, predicate));
+    }
+}

@@ -1,0 +1,106 @@
+package io.lockstep.gateway.query;
+
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.executor.RowPage;
+import io.lockstep.sql.executor.RowSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Adapters between {@link RowSource} and futures. */
+public final class RowSources {
+    private static final long MAX_COLLECTED_BYTES = 64 << 20;
+
+    private RowSources() {}
+
+    /** Reads all rows into memory, and closes {@code source}. */
+    public static CompletableFuture<List<Object[]>> collectRows(Session session, RowSource source) {
+        List<Object[]> rows = new ArrayList<>();
+        AtomicLong byteCount = new AtomicLong();
+        return forEachPage(session, source, page -> {
+                    if (byteCount.addAndGet(page.stream()
+                                    .mapToLong(ShardCall::estimateBytes)
+                                    .sum())
+                            > MAX_COLLECTED_BYTES) {
+                        throw new SqlException(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "a materialized result exceeds " + MAX_COLLECTED_BYTES + " bytes");
+                    }
+                    rows.addAll(page);
+                    return Futures.DONE;
+                })
+                .thenApply(_ -> rows);
+    }
+
+    /** Passes each page to {@code consumer}, and closes {@code source}. */
+    public static CompletableFuture<Void> forEachPage(
+            Session session, RowSource source, Function<List<Object[]>, CompletableFuture<Void>> consumer) {
+        AtomicBoolean hasMore = new AtomicBoolean(true);
+        return Futures.repeatWhile(
+                        hasMore::get,
+                        () -> session.<RowPage>call(source::fetch).thenCompose(page -> {
+                            hasMore.set(!page.isLast());
+                            return consumer.apply(page.rows());
+                        }))
+                .whenComplete((_, _) -> source.close());
+    }
+
+    static RowSource fromFuture(CompletableFuture<List<Object[]>> rows) {
+        return new Adapter(
+                (onPage, onError) -> Futures.addCallback(rows, failure -> {
+                    if (failure == null) {
+                        onPage.accept(new RowPage(rows.resultNow(), true));
+                    } else {
+                        onError.accept(Futures.toSqlError(failure));
+                    }
+                }),
+                () -> {});
+    }
+
+    static RowSource mapPages(RowSource source, UnaryOperator<RowPage> mapper) {
+        return new Adapter(
+                (onPage, onError) -> source.fetch(page -> onPage.accept(mapper.apply(page)), onError), source::close);
+    }
+
+    static RowSource addCloseAction(RowSource source, Runnable action) {
+        return new Adapter(source::fetch, () -> {
+            source.close();
+            action.run();
+        });
+    }
+
+    private static final class Adapter implements RowSource {
+        private final BiConsumer<Consumer<RowPage>, Consumer<SqlError>> fetcher;
+        private final Runnable closeAction;
+        private boolean isClosed;
+
+        Adapter(BiConsumer<Consumer<RowPage>, Consumer<SqlError>> fetcher, Runnable closeAction) {
+            this.fetcher = fetcher;
+            this.closeAction = closeAction;
+        }
+
+        @Override
+        public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
+            fetcher.accept(onPage, onError);
+        }
+
+        @Override
+        public void close() {
+            if (!isClosed) {
+                isClosed = true;
+                closeAction.run();
+            }
+        }
+    }
+}

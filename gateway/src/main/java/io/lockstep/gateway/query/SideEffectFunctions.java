@@ -1,0 +1,132 @@
+package io.lockstep.gateway.query;
+
+import com.google.common.math.LongMath;
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.SequenceCache;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.Sequence;
+import java.util.Arrays;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that change the session or the cluster, and may have to wait. */
+final class SideEffectFunctions {
+    private static final String VOID = "";
+
+    interface Implementation {
+        CompletableFuture<?> call(Session session, Object[] arguments);
+    }
+
+    private SideEffectFunctions() {}
+
+    static @Nullable Implementation find(String name) {
+        return switch (name) {
+            case "set_config" -> SideEffectFunctions::setConfig;
+            case "nextval" -> SideEffectFunctions::advanceSequence;
+            case "setval" -> SideEffectFunctions::setSequence;
+            case "currval", "lastval" -> SideEffectFunctions::getCurrentValue;
+            case "pg_advisory_lock", "pg_advisory_xact_lock" ->
+                (session, key) -> session.getAdvisoryLocks()
+                        .lock(Arrays.toString(key), name.contains("xact"))
+                        .thenApply(_ -> VOID);
+            case "pg_try_advisory_lock", "pg_try_advisory_xact_lock" ->
+                (session, key) -> session.getAdvisoryLocks().tryLock(Arrays.toString(key), name.contains("xact"));
+            case "pg_advisory_unlock" ->
+                (session, key) -> session.getAdvisoryLocks().unlock(Arrays.toString(key));
+            case "pg_advisory_unlock_all" ->
+                (session, _) -> session.getAdvisoryLocks().releaseSessionLocks().thenApply(_ -> VOID);
+            case "pg_sleep" ->
+                (session, seconds) -> session.sleep(
+                                (long) (Math.clamp((double) seconds[0], 0, Integer.MAX_VALUE) * 1e9))
+                        .thenApply(_ -> VOID);
+            default -> null;
+        };
+    }
+
+    private static CompletableFuture<String> setConfig(Session session, Object[] arguments) {
+        if (!(arguments[0] instanceof String name)) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+        }
+        session.parameters().set(name, (String) arguments[1], arguments[2] instanceof Boolean isLocal && isLocal);
+        return CompletableFuture.completedFuture(session.parameters().get(name));
+    }
+
+    private static CompletableFuture<Long> advanceSequence(Session session, Object[] arguments) {
+        session.checkAccess(Privilege.WRITE, "nextval()");
+        Sequence sequence = getSequence(session, arguments);
+        SequenceCache cache = session.lane().resources().sequences();
+        long nowNanos = session.lane().loop().nowNanos();
+        long callCount = cache.takeCallCount(sequence.id(), nowNanos);
+        if (callCount >= 0) {
+            return CompletableFuture.completedFuture(recordValue(session, sequence, sequence.getValue(callCount)));
+        }
+        int rangeSize = cache.chooseRangeSize(sequence.id());
+        return allocateRange(session, sequence, 0, rangeSize).thenApply(first -> {
+            cache.addRange(sequence.id(), first, rangeSize, nowNanos);
+            return recordValue(session, sequence, sequence.getValue(first));
+        });
+    }
+
+    private static CompletableFuture<Long> setSequence(Session session, Object[] arguments) {
+        session.checkAccess(Privilege.WRITE, "setval()");
+        Sequence sequence = getSequence(session, arguments);
+        long value = (long) arguments[1];
+        if (value < sequence.minValue() || value > sequence.maxValue()) {
+            throw new SqlException(
+                    SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "setval: value " + value + " is out of bounds for sequence \"" + sequence.name() + "\"");
+        }
+        boolean isCalled = arguments.length < 3 || (boolean) arguments[2];
+        long distance = LongMath.saturatedSubtract(value, sequence.start());
+        long callCount = isCalled
+                ? LongMath.saturatedAdd(Math.floorDiv(distance, sequence.increment()), 1)
+                : Math.ceilDiv(distance, sequence.increment());
+        return allocateRange(session, sequence, Math.max(0, callCount), 0)
+                .thenCompose(next -> {
+                    if (next > callCount) {
+                        session.sendWarning(
+                                SqlState.WARNING,
+                                "sequence \"" + sequence.name() + "\" never moves backward, and continues from "
+                                        + sequence.getValue(next));
+                    }
+                    return session.sleep(SequenceCache.RANGE_LIFETIME_NANOS);
+                })
+                .thenApply(_ -> isCalled ? recordValue(session, sequence, value) : value);
+    }
+
+    private static CompletableFuture<Long> getCurrentValue(Session session, Object[] arguments) {
+        SequencedMap<Integer, Long> values = session.sequenceValues();
+        Long value = arguments.length > 0
+                ? values.get(getSequence(session, arguments).id())
+                : values.isEmpty() ? null : values.lastEntry().getValue();
+        if (value == null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the current value of the sequence is not yet defined in this session");
+        }
+        return CompletableFuture.completedFuture(value);
+    }
+
+    private static CompletableFuture<Long> allocateRange(
+            Session session, Sequence sequence, long minimumCallCount, int size) {
+        boolean isUnpublished = session.transaction().hasUnpublishedSchema()
+                && session.lane().cluster().metadata().catalog().findSequence(sequence.id()) == null;
+        return (isUnpublished ? session.transaction().getSchemaChanges().publishEarly() : Futures.DONE)
+                .thenCompose(_ -> session.<Long>call((onResult, onError) -> session.lane()
+                        .controller()
+                        .allocateSequenceRange(sequence.id(), minimumCallCount, size, onResult::accept, onError)));
+    }
+
+    private static Sequence getSequence(Session session, Object[] arguments) {
+        return session.transaction().getCatalog().getSequence((int) (long) arguments[0]);
+    }
+
+    private static long recordValue(Session session, Sequence sequence, long value) {
+        session.sequenceValues().putLast(sequence.id(), value);
+        return value;
+    }
+}

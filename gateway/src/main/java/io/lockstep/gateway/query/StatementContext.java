@@ -1,0 +1,100 @@
+package io.lockstep.gateway.query;
+
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.function.EvaluationContext;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evaluation context of one execution. Expressions evaluate synchronously, so a function that must wait (for a
+ * sequence range, a lock or a timer) aborts the attempt. {@link #runRestartable} then starts another one, in which the
+ * calls with side effects return their recorded results.
+ */
+public final class StatementContext implements EvaluationContext {
+    private static final SqlError RESTART =
+            SqlException.unsupported("a function that waits, in this context,").error();
+
+    private record Call(String name, List<Object> arguments, CompletableFuture<?> result) {}
+
+    private final Session session;
+    private final Object[] parameters;
+    private @Nullable List<Call> calls;
+    private int callCount;
+
+    public StatementContext(Session session, Object[] parameters) {
+        this.session = session;
+        this.parameters = parameters;
+    }
+
+    public Session session() {
+        return session;
+    }
+
+    public Object[] parameters() {
+        return parameters;
+    }
+
+    @Override
+    public @Nullable Object getParameter(int index) {
+        return parameters[index];
+    }
+
+    @Override
+    public long getTransactionTimestamp() {
+        return session.transaction().getTimestamp();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return session.lane().loop().random();
+    }
+
+    @Override
+    public ZoneId getTimeZone() {
+        return session.settings().timeZone();
+    }
+
+    @Override
+    public @Nullable Object callSessionFunction(String name, Object[] arguments) {
+        SideEffectFunctions.Implementation function = SideEffectFunctions.find(name);
+        if (function == null) {
+            return InformationFunctions.call(session, name, arguments);
+        }
+        if (calls == null) {
+            calls = new ArrayList<>();
+        }
+        if (callCount == calls.size()) {
+            calls.add(new Call(name, Arrays.asList(arguments), function.call(session, arguments)));
+        }
+        Call call = calls.get(callCount++);
+        if (!call.name.equals(name) || !call.arguments.equals(Arrays.asList(arguments))) {
+            throw SqlException.unsupported("calling " + name + " for rows in an undefined order")
+                    .withHint("Add ORDER BY in a subquery.");
+        }
+        if (!Futures.hasSucceeded(call.result)) {
+            throw new SqlException(RESTART);
+        }
+        return call.result.resultNow();
+    }
+
+    /** Repeats {@code attempt} until no function in it has to wait. */
+    public CompletableFuture<Void> runRestartable(Supplier<CompletableFuture<Void>> attempt) {
+        callCount = 0;
+        CompletableFuture<Void> outcome = Futures.call(attempt);
+        if (Futures.hasSucceeded(outcome)) {
+            return outcome;
+        }
+        return outcome.exceptionallyCompose(failure -> calls != null && Futures.isError(failure, RESTART)
+                ? calls.getLast().result.thenCompose(_ -> runRestartable(attempt))
+                : outcome);
+    }
+}

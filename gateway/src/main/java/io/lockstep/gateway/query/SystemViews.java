@@ -1,0 +1,214 @@
+package io.lockstep.gateway.query;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterStatus;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.system.SystemCatalog;
+import io.lockstep.sql.type.DateTimes;
+import io.lockstep.sql.type.TypeNames;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The relations in the schema {@code lockstep}, which describe the cluster. */
+public final class SystemViews {
+
+    private record Definition(List<ResultColumn> columns, Function<Session, CompletableFuture<List<Object[]>>> rows) {}
+
+    private static final ImmutableMap<String, Definition> DEFINITIONS = ImmutableMap.of(
+            "lockstep.shards",
+                    defineLocal(
+                            "shard_id int4, leader_node_id int4, commit_index int8, replica_node_ids text",
+                            SystemViews::listShards),
+            "lockstep.nodes",
+                    defineLocal(
+                            "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
+                                    + "zone text, draining bool, sql_address text, http_address text",
+                            SystemViews::listNodes),
+            "lockstep.settings", defineLocal("name text, setting int4", SystemViews::listSettings),
+            "lockstep.view_positions",
+                    defineRemote(
+                            "view_name text, partition_id int4, node_id int4, cut int8, shard_id int4, applied_index int8, lag_ms int8, generation int8",
+                            SystemViews::listPositions),
+            "lockstep.view_builds",
+                    defineRemote(
+                            "view_name text, generation int8, state text, rows_done int8, rows_total int8",
+                            SystemViews::listBuilds),
+            "lockstep.audits",
+                    defineRemote(
+                            "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text",
+                            (_, status) -> listAudits(status)));
+
+    /** The columns of each view, by qualified name. */
+    public static final ImmutableMap<String, List<ResultColumn>> COLUMNS =
+            ImmutableMap.copyOf(Maps.transformValues(DEFINITIONS, Definition::columns));
+
+    private SystemViews() {}
+
+    /** Returns the rows of a view in {@code lockstep}, {@code pg_catalog} or {@code information_schema}. */
+    static CompletableFuture<List<Object[]>> fetchRows(Session session, String name) {
+        Definition definition = DEFINITIONS.get(name);
+        return definition != null
+                ? definition.rows.apply(session)
+                : CompletableFuture.completedFuture(
+                        requireNonNull(new SystemCatalog(session.transaction().getCatalog()).getRows(name), name));
+    }
+
+    private static Stream<Object[]> listShards(ClusterView cluster) {
+        Cut cut = cluster.latestCut();
+        return cluster.metadata().shards().stream()
+                .map(shard -> createRow(
+                        shard.groupId(),
+                        shard.leaderId() == GroupPlacement.NO_LEADER ? null : shard.leaderId(),
+                        cut.index(shard.groupId()),
+                        Joiner.on(',').join(shard.voters())));
+    }
+
+    private static Stream<Object[]> listNodes(ClusterView cluster) {
+        return cluster.metadata().nodes().values().stream().map(node -> {
+            NodeDescriptor descriptor = node.descriptor();
+            HostAndPort sqlAddress = HostAndPort.fromString(descriptor.sqlAddress());
+            return createRow(
+                    node.nodeId(),
+                    sqlAddress.getHost(),
+                    sqlAddress.getPortOrDefault(0),
+                    node.liveness(),
+                    Joiner.on(',').join(descriptor.roles()).toLowerCase(Locale.ROOT),
+                    Joiner.on(',')
+                            .join(cluster.metadata().listHostedRoles(node.nodeId()))
+                            .toLowerCase(Locale.ROOT),
+                    descriptor.zone(),
+                    node.draining(),
+                    descriptor.sqlAddress(),
+                    descriptor.httpAddress());
+        });
+    }
+
+    private static Stream<Object[]> listSettings(ClusterView cluster) {
+        return cluster.metadata().settings().toMap().entrySet().stream()
+                .map(entry -> createRow(entry.getKey(), entry.getValue()));
+    }
+
+    private static Stream<Object[]> listPositions(ClusterMetadata metadata, ClusterStatus status) {
+        return status.replicas().stream().flatMap(replica -> {
+            ReplicaProgress progress = replica.progress();
+            Dataflow dataflow = metadata.dataflows().get(progress.dataflowId());
+            if (progress.role() != Role.VIEW || dataflow == null || dataflow.state() != Dataflow.State.ACTIVE) {
+                return Stream.empty();
+            }
+            String name = getRelationName(metadata, dataflow);
+            return IntStream.range(0, replica.appliedIndexes().length)
+                    .mapToObj(shardId -> createRow(
+                            name,
+                            progress.partition(),
+                            replica.nodeId(),
+                            progress.appliedCut(),
+                            shardId,
+                            replica.appliedIndexes()[shardId],
+                            replica.lagMillis(),
+                            dataflow.id()));
+        });
+    }
+
+    private static Stream<Object[]> listBuilds(ClusterMetadata metadata, ClusterStatus status) {
+        return metadata.dataflows().values().stream()
+                .filter(dataflow -> !dataflow.definition().isChangeFeed())
+                .map(dataflow -> {
+                    Collection<ReplicaProgress> leadingReplicas = status.replicas().stream()
+                            .map(ClusterStatus.Replica::progress)
+                            .filter(progress ->
+                                    progress.dataflowId() == dataflow.id() && progress.role() == Role.PROJECTOR)
+                            .collect(Collectors.toMap(
+                                    ReplicaProgress::partition,
+                                    progress -> progress,
+                                    BinaryOperator.maxBy(Comparator.comparingLong(ReplicaProgress::rowsDone))))
+                            .values();
+                    return createRow(
+                            getRelationName(metadata, dataflow),
+                            dataflow.id(),
+                            dataflow.state(),
+                            leadingReplicas.stream()
+                                    .mapToLong(ReplicaProgress::rowsDone)
+                                    .sum(),
+                            leadingReplicas.stream()
+                                    .mapToLong(ReplicaProgress::rowsTotal)
+                                    .sum());
+                });
+    }
+
+    private static Stream<Object[]> listAudits(ClusterStatus status) {
+        return status.audits().stream()
+                .map(audit -> createRow(
+                        audit.viewName(),
+                        audit.cut(),
+                        audit.rowCount(),
+                        audit.mismatchCount(),
+                        DateTimes.fromUnixMicros(audit.finishedAtMicros()),
+                        audit.detail()));
+    }
+
+    private static String getRelationName(ClusterMetadata metadata, Dataflow dataflow) {
+        CatalogObject relation =
+                metadata.catalog().findRelation(dataflow.definition().relationId());
+        return relation == null ? dataflow.definition().relationName() : relation.name();
+    }
+
+    /** Defines a view that stays readable while the controller is unavailable. */
+    private static Definition defineLocal(String columns, Function<ClusterView, Stream<Object[]>> rows) {
+        return new Definition(
+                parseColumns(columns),
+                session -> CompletableFuture.completedFuture(
+                        rows.apply(session.lane().cluster()).toList()));
+    }
+
+    private static Definition defineRemote(
+            String columns, BiFunction<ClusterMetadata, ClusterStatus, Stream<Object[]>> rows) {
+        return new Definition(
+                parseColumns(columns),
+                session -> session.<ClusterStatus>call(session.lane().controller()::fetchStatus)
+                        .thenApply(status -> rows.apply(session.lane().cluster().metadata(), status)
+                                .toList()));
+    }
+
+    private static List<ResultColumn> parseColumns(String declarations) {
+        return Splitter.on(", ").withKeyValueSeparator(' ').split(declarations).entrySet().stream()
+                .map(column -> ResultColumn.of(column.getKey(), TypeNames.resolve(column.getValue(), List.of())))
+                .toList();
+    }
+
+    private static Object[] createRow(@Nullable Object... values) {
+        return Arrays.stream(values)
+                .map(value -> switch (value) {
+                    case Integer number -> number.longValue();
+                    case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
+                    case null, default -> value;
+                })
+                .toArray();
+    }
+}

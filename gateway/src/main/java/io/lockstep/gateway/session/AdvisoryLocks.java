@@ -1,0 +1,115 @@
+package io.lockstep.gateway.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster-wide advisory locks of one session. The controller records the owners; this class counts reentries. */
+public final class AdvisoryLocks {
+    private static final int MAX_LOCK_COUNT = 1024;
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+    private final Session session;
+    private final Multiset<String> sessionLocks = LinkedHashMultiset.create();
+    private final Set<String> transactionLocks = new LinkedHashSet<>();
+    /** Requests are sent one at a time, so that a late unlock cannot release a newer acquisition. */
+    private CompletableFuture<?> lastRequest = Futures.DONE;
+
+    AdvisoryLocks(Session session) {
+        this.session = session;
+    }
+
+    public CompletableFuture<Boolean> tryLock(String key, boolean isTransactionScoped) {
+        if (!isHeld(key) && sessionLocks.elementSet().size() + transactionLocks.size() >= MAX_LOCK_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a session can hold at most " + MAX_LOCK_COUNT + " advisory locks");
+        }
+        CompletableFuture<Boolean> acquisition =
+                isHeld(key) ? CompletableFuture.completedFuture(true) : lastRequest.thenCompose(_ -> sendTryLock(key));
+        return acquisition.thenApply(isAcquired -> {
+            if (session.cancellation().reason() != null) {
+                releaseIfUnused(key);
+            } else if (isAcquired) {
+                (isTransactionScoped ? transactionLocks : sessionLocks).add(key);
+            }
+            session.cancellation().throwIfCancelled();
+            return isAcquired;
+        });
+    }
+
+    public CompletableFuture<Void> lock(String key, boolean isTransactionScoped) {
+        long startNanos = session.lane().loop().nowNanos();
+        long timeoutNanos = session.settings().lockTimeoutNanos();
+        return tryLock(key, isTransactionScoped)
+                .thenCompose(_ -> Futures.repeatWhile(() -> !isHeld(key), () -> {
+                    if (timeoutNanos > 0 && session.lane().loop().nowNanos() - startNanos >= timeoutNanos) {
+                        throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+                    }
+                    return session.sleep(POLL_INTERVAL_NANOS)
+                            .thenCompose(_ -> tryLock(key, isTransactionScoped))
+                            .thenAccept(_ -> {});
+                }));
+    }
+
+    /** Undoes one session-level acquisition, and returns whether there was one. */
+    public CompletableFuture<Boolean> unlock(String key) {
+        boolean wasHeld = sessionLocks.remove(key);
+        if (wasHeld) {
+            releaseIfUnused(key);
+        }
+        return lastRequest.thenApply(_ -> wasHeld);
+    }
+
+    public CompletableFuture<?> releaseSessionLocks() {
+        return releaseAll(sessionLocks.elementSet());
+    }
+
+    CompletableFuture<Void> releaseTransactionLocks() {
+        return transactionLocks.isEmpty()
+                ? Futures.DONE
+                : releaseAll(transactionLocks).thenAccept(_ -> {});
+    }
+
+    private CompletableFuture<?> releaseAll(Set<String> keys) {
+        List<String> releasedKeys = List.copyOf(keys);
+        keys.clear();
+        releasedKeys.forEach(this::releaseIfUnused);
+        return lastRequest;
+    }
+
+    private boolean isHeld(String key) {
+        return sessionLocks.contains(key) || transactionLocks.contains(key);
+    }
+
+    private CompletableFuture<Boolean> sendTryLock(String key) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        session.lane().controller().tryLock(session.processId(), key, false, result::complete, error -> {
+            // The outcome is unknown, so the lock may have been granted.
+            releaseIfUnused(key);
+            result.completeExceptionally(new SqlException(error));
+        });
+        return result;
+    }
+
+    private void releaseIfUnused(String key) {
+        if (!isHeld(key)) {
+            CompletableFuture<Void> released = new CompletableFuture<>();
+            Futures.addCallback(lastRequest, _ -> sendUnlock(key, released));
+            lastRequest = released;
+        }
+    }
+
+    private void sendUnlock(String key, CompletableFuture<Void> released) {
+        session.lane()
+                .controller()
+                .unlock(session.processId(), key, false, () -> released.complete(null), _ -> sendUnlock(key, released));
+    }
+}

@@ -1,0 +1,59 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Interrupts the running statement of a session: on a cancel request, a statement timeout or a disconnect. */
+public final class Cancellation {
+    private final Set<Runnable> listeners = new LinkedHashSet<>();
+    private @Nullable SqlError reason;
+
+    public void cancel(SqlError error) {
+        if (reason == null) {
+            reason = error;
+            List.copyOf(listeners).forEach(Runnable::run);
+        }
+    }
+
+    public void reset() {
+        reason = null;
+    }
+
+    public @Nullable SqlError reason() {
+        return reason;
+    }
+
+    public void throwIfCancelled() {
+        if (reason != null) {
+            throw new SqlException(reason);
+        }
+    }
+
+    /** Starts a request that completes the future passed to it. A cancellation aborts it and fails the future. */
+    public <T> CompletableFuture<T> start(Function<CompletableFuture<T>, Cancellable> request) {
+        if (reason != null) {
+            return CompletableFuture.failedFuture(new SqlException(reason));
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Cancellable handle = request.apply(result);
+        return addListener(result, () -> {
+            handle.cancel();
+            if (reason != null) {
+                result.completeExceptionally(new SqlException(reason));
+            }
+        });
+    }
+
+    /** Runs {@code listener} on a cancellation before {@code future} completes, and returns the same outcome. */
+    public <T> CompletableFuture<T> addListener(CompletableFuture<T> future, Runnable listener) {
+        listeners.add(listener);
+        return future.whenComplete((_, _) -> listeners.remove(listener));
+    }
+}

@@ -1,0 +1,77 @@
+package io.lockstep.gateway.session;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.lockstep.runtime.EventLoop;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+
+/** The meters of a node's client traffic. Thread-safe. */
+public final class GatewayMetrics {
+    private static final Duration[] LATENCY_BUCKETS = LongStream.of(
+                    10, 100, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 500_000, 1_000_000, 5_000_000)
+            .mapToObj(micros -> Duration.ofNanos(MICROSECONDS.toNanos(micros)))
+            .toArray(Duration[]::new);
+
+    /** Counts all operations of one kind, and times a random sample because timing costs as much as a read. */
+    public static final class OperationMeter {
+        private static final int SAMPLING_MASK = 31;
+        private static final long NOT_SAMPLED = Long.MIN_VALUE;
+
+        private final LongAdder count = new LongAdder();
+        private final Timer latency;
+
+        private OperationMeter(MeterRegistry registry, String name) {
+            FunctionCounter.builder(name + "s", count, LongAdder::sum).register(registry);
+            latency = Timer.builder(name + ".latency")
+                    .serviceLevelObjectives(LATENCY_BUCKETS)
+                    .publishPercentiles(0.5, 0.99)
+                    .distributionStatisticExpiry(Duration.ofSeconds(15))
+                    .register(registry);
+        }
+
+        /** Returns the value to pass to {@link #finish}. */
+        public long start(EventLoop loop) {
+            return (loop.random().nextInt() & SAMPLING_MASK) == 0 ? loop.nowNanos() : NOT_SAMPLED;
+        }
+
+        public void finish(EventLoop loop, long startNanos) {
+            count.increment();
+            if (startNanos != NOT_SAMPLED) {
+                latency.record(Duration.ofNanos(loop.nowNanos() - startNanos));
+            }
+        }
+    }
+
+    private final MeterRegistry registry;
+    private final OperationMeter reads;
+    private final OperationMeter writes;
+    private final OperationMeter admissionWaits;
+
+    public GatewayMetrics(MeterRegistry registry) {
+        this.registry = registry;
+        reads = new OperationMeter(registry, "lockstep.gateway.read");
+        writes = new OperationMeter(registry, "lockstep.gateway.write");
+        admissionWaits = new OperationMeter(registry, "lockstep.gateway.admission.wait");
+    }
+
+    public OperationMeter reads() {
+        return reads;
+    }
+
+    public OperationMeter writes() {
+        return writes;
+    }
+
+    OperationMeter admissionWaits() {
+        return admissionWaits;
+    }
+
+    public void countError(String sqlState) {
+        registry.counter("lockstep.gateway.errors", "sqlstate", sqlState).increment();
+    }
+}

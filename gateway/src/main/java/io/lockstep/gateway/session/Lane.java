@@ -1,0 +1,22 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ControllerClient;
+import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardScanner;
+import io.lockstep.protocol.view.ViewClient;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.NodeRuntime;
+
+/** What the sessions of one event loop share. Nothing here but {@code cluster} and {@code metrics} is thread-safe. */
+public record Lane(
+        NodeRuntime runtime,
+        int number,
+        EventLoop loop,
+        ClusterView cluster,
+        ControllerClient controller,
+        ShardClient shards,
+        ShardScanner scanner,
+        ViewClient views,
+        CutWaiters cutWaiters,
+        NodeResources resources) {}

@@ -1,0 +1,18 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.sql.executor.MemoryPool;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+
+/**
+ * What all sessions of a node share. Thread-safe.
+ *
+ * @param scanPermits one permit per statement that may scan tables concurrently
+ */
+public record NodeResources(
+        GatewayMetrics metrics,
+        MemoryPool queryMemory,
+        Semaphore scanPermits,
+        SequenceCache sequences,
+        RandomGenerator secretRandom,
+        long startTimeMicros) {}

@@ -1,0 +1,152 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The DDL of a transaction block. It is applied to a private catalog, and published as one change at COMMIT. A
+ * statement that needs the rows of a changed relation publishes it earlier, which is allowed only if a rollback can
+ * compensate for it.
+ */
+public final class SchemaChanges {
+    /** A check of the existing rows, and the change to apply if it fails after the constraint was published. */
+    public record Validation(Supplier<CompletableFuture<Void>> check, CatalogChange undo) {}
+
+    private record Step(CatalogChange change, List<Validation> validations, Catalog before, Catalog after) {}
+
+    private final Session session;
+    private final List<Step> steps = new ArrayList<>();
+    /** Undoes each early publication, given the catalog at that time. The latest comes first. */
+    private final Deque<Function<Catalog, CatalogChange>> compensations = new ArrayDeque<>();
+
+    private int publishedCount;
+
+    SchemaChanges(Session session) {
+        this.session = session;
+    }
+
+    /** Adds {@code change}, which was bound against {@code catalog}. */
+    public void add(Catalog catalog, CatalogChange change, List<Validation> validations) {
+        steps.add(new Step(change, validations, catalog, catalog.apply(change)));
+    }
+
+    /** Publishes the changes so far, ahead of COMMIT. */
+    public CompletableFuture<Void> publishEarly() {
+        Catalog before = steps.get(publishedCount).before;
+        Catalog after = getLocalCatalog();
+        if (!CatalogUndo.isReversible(before, after)) {
+            throw new SqlException(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "cannot access a changed relation after DROP or TRUNCATE in the same transaction block")
+                    .withHint("Commit the schema change first.");
+        }
+        return publish().thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
+    }
+
+    /**
+     * Applies one change to the cluster, and checks the existing rows against its constraints.
+     *
+     * @param base the catalog from which {@code change} has predicted the ids of its new objects, if it has
+     */
+    public static CompletableFuture<Void> apply(
+            Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
+        return Futures.forEach(validations, validation -> validation.check.get())
+                .thenCompose(_ -> base == null
+                        ? submit(session, change)
+                        : session.changeSchema((onEffective, onError) ->
+                                session.lane().controller().changeCatalog(change, base, onEffective, onError)))
+                .thenCompose(_ -> Futures.call(() -> Futures.forEach(validations, validation -> validation.check.get()))
+                        .exceptionallyCompose(failure -> {
+                            session.cancellation().reset();
+                            CatalogChange undo = new CatalogChange.Batch(validations.reversed().stream()
+                                    .map(Validation::undo)
+                                    .toList());
+                            return submit(session, undo).thenCompose(_ -> CompletableFuture.failedFuture(failure));
+                        }));
+    }
+
+    int size() {
+        return steps.size();
+    }
+
+    boolean hasUnpublishedChanges() {
+        return publishedCount < steps.size();
+    }
+
+    Catalog getLocalCatalog() {
+        return steps.getLast().after;
+    }
+
+    CompletableFuture<Void> commit(boolean hasCommittedRows) {
+        if (hasCommittedRows) {
+            compensations.clear();
+        }
+        return Futures.call(this::publish).exceptionally(failure -> {
+            SqlError error = Futures.toSqlError(failure);
+            throw new SqlException(
+                    hasCommittedRows ? PartialCommits.describe(error, "the transaction's row changes") : error);
+        });
+    }
+
+    void rollBackTo(int stepCount) {
+        if (stepCount < publishedCount) {
+            throw new SqlException(
+                    SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+                    "cannot roll back to a savepoint before a schema change that later statements have used");
+        }
+        steps.subList(stepCount, steps.size()).clear();
+    }
+
+    CompletableFuture<Void> rollBack() {
+        if (compensations.isEmpty()) {
+            return Futures.DONE;
+        }
+        session.cancellation().reset();
+        return Futures.forEach(
+                        compensations,
+                        undo -> submit(
+                                session,
+                                undo.apply(session.lane().cluster().metadata().catalog())))
+                .exceptionally(failure -> {
+                    session.sendWarning(
+                            SqlState.WARNING,
+                            "the transaction's schema changes could not be undone: "
+                                    + Futures.toSqlError(failure).message());
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Void> publish() {
+        List<Step> batch = List.copyOf(steps.subList(publishedCount, steps.size()));
+        if (batch.isEmpty()) {
+            return Futures.DONE;
+        }
+
+        CatalogChange change =
+                new CatalogChange.Batch(batch.stream().map(Step::change).toList());
+        return apply(
+                        session,
+                        change,
+                        batch.getFirst().before,
+                        batch.stream()
+                                .flatMap(step -> step.validations.stream())
+                                .toList())
+                .thenRun(() -> publishedCount += batch.size());
+    }
+
+    private static CompletableFuture<Void> submit(Session session, CatalogChange change) {
+        return session.changeSchema(
+                (onEffective, onError) -> session.lane().controller().changeCatalog(change, onEffective, onError));
+    }
+}

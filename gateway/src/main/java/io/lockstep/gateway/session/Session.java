@@ -1,0 +1,257 @@
+package io.lockstep.gateway.session;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.lockstep.gateway.settings.Setting;
+import io.lockstep.gateway.settings.Settings;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.pgwire.PgConnection;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementOptions;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.User;
+import java.time.ZoneOffset;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one client session, apart from its prepared statements and portals. It lives on one event loop. */
+public final class Session {
+    public static final String DATABASE_NAME = "lockstep";
+
+    /** The user id of a session that a cluster without users has accepted. */
+    private static final int NO_USER = -1;
+
+    private final Lane lane;
+    private final PgConnection connection;
+    private final int processId;
+    private final String user;
+    private final int userId;
+    private final Cancellation cancellation = new Cancellation();
+    private final SessionToken token;
+    private final SessionParameters parameters;
+    private final Transaction transaction;
+    private @Nullable AdvisoryLocks advisoryLocks;
+    private final SequencedMap<Integer, Long> sequenceValues = new LinkedHashMap<>();
+    private @Nullable Privilege privilege;
+    private long privilegeCatalogVersion = -1;
+    private long progress;
+
+    public Session(Lane lane, PgConnection connection, int processId, String user) {
+        this.lane = lane;
+        this.connection = connection;
+        this.processId = processId;
+        this.user = user;
+        this.userId = findUserId(lane.cluster().metadata().catalog(), user);
+        this.token = new SessionToken(this, lane);
+        this.parameters = new SessionParameters(this);
+        this.transaction = new Transaction(this);
+    }
+
+    public Lane lane() {
+        return lane;
+    }
+
+    public PgConnection connection() {
+        return connection;
+    }
+
+    /** Returns the destination of the next backend message. */
+    public ByteWriter output() {
+        return connection.output().writer();
+    }
+
+    public int processId() {
+        return processId;
+    }
+
+    public String user() {
+        return user;
+    }
+
+    public Cancellation cancellation() {
+        return cancellation;
+    }
+
+    public SessionToken token() {
+        return token;
+    }
+
+    public SessionParameters parameters() {
+        return parameters;
+    }
+
+    public Settings settings() {
+        return parameters.current();
+    }
+
+    public Transaction transaction() {
+        return transaction;
+    }
+
+    public AdvisoryLocks getAdvisoryLocks() {
+        if (advisoryLocks == null) {
+            advisoryLocks = new AdvisoryLocks(this);
+        }
+        return advisoryLocks;
+    }
+
+    CompletableFuture<Void> releaseTransactionLocks() {
+        return advisoryLocks == null ? Futures.DONE : advisoryLocks.releaseTransactionLocks();
+    }
+
+    /** Returns {@code currval} by sequence id, the most recently used last. */
+    public SequencedMap<Integer, Long> sequenceValues() {
+        return sequenceValues;
+    }
+
+    /** Records that the running statement has sent or written rows, so that it can no longer start over. */
+    public void recordProgress() {
+        progress++;
+    }
+
+    public long progress() {
+        return progress;
+    }
+
+    /** Checks the committed catalog, so that revoking a privilege affects open sessions. */
+    public boolean hasPrivilege(Privilege required) {
+        Catalog catalog = lane.cluster().metadata().catalog();
+        if (catalog.version() != privilegeCatalogVersion) {
+            User entry = catalog.findUser(user);
+            privilege = userId == NO_USER
+                    ? Privilege.ADMIN
+                    : entry != null && entry.id() == userId ? entry.privilege() : null;
+            privilegeCatalogVersion = catalog.version();
+        }
+        return privilege != null && privilege.includes(required);
+    }
+
+    /** Throws unless the user may run {@code operation} in the current transaction. */
+    public void checkAccess(Privilege required, String operation) {
+        if (!hasPrivilege(required)) {
+            throw new SqlException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "permission denied: %s needs the %s privilege, which user \"%s\" lacks"
+                            .formatted(operation, required.name().toLowerCase(Locale.ROOT), user));
+        }
+        if (required != Privilege.READ && transaction.isReadOnly()) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + operation + " in a read-only transaction");
+        }
+    }
+
+    public void sendWarning(String sqlState, String message) {
+        if (!settings().get(Setting.CLIENT_MIN_MESSAGES).equals("error")) {
+            BackendMessages.writeNotice(output(), "WARNING", new SqlError(sqlState, message));
+        }
+    }
+
+    public void sendNotice(String message) {
+        String level = settings().get(Setting.CLIENT_MIN_MESSAGES);
+        if (!level.equals("error") && !level.equals("warning")) {
+            BackendMessages.writeNotice(output(), "NOTICE", new SqlError(SqlState.SUCCESSFUL_COMPLETION, message));
+        }
+    }
+
+    /** Lets the other connections of the event loop run. */
+    public CompletableFuture<Void> yieldLoop() {
+        return call((onDone, _) -> lane.loop().execute(() -> onDone.accept(null)));
+    }
+
+    /** Applies backpressure to a statement that streams a large result. */
+    public CompletableFuture<Void> drainOutputIfFull() {
+        return connection.output().isFull()
+                ? call((onDone, _) -> connection.drain(() -> onDone.accept(null)))
+                : Futures.DONE;
+    }
+
+    /** Adapts a request with result and error callbacks. A cancellation abandons it. */
+    public <T> CompletableFuture<T> call(BiConsumer<Consumer<T>, Consumer<SqlError>> request) {
+        return cancellation.start(result -> {
+            request.accept(result::complete, Futures.failing(result));
+            return Cancellable.NONE;
+        });
+    }
+
+    /** Sends DDL once a cut covers the session's writes. After a cancellation, the controller's reply still decides. */
+    public CompletableFuture<Void> changeSchema(BiFunction<LongConsumer, Consumer<SqlError>, Cancellable> request) {
+        return token.awaitCoverage(false)
+                .thenCompose(_ -> {
+                    CompletableFuture<Long> effectiveCut = new CompletableFuture<>();
+                    Cancellable build = request.apply(effectiveCut::complete, Futures.failing(effectiveCut));
+                    return cancellation.addListener(effectiveCut, build::cancel);
+                })
+                .thenAccept(token::addCut)
+                .thenCompose(_ -> token.awaitNode().exceptionally(_ -> null));
+    }
+
+    public CompletableFuture<Void> sleep(long durationNanos) {
+        return cancellation.start(result -> lane.loop().schedule(durationNanos, () -> result.complete(null)));
+    }
+
+    /** Waits, for at most {@code lockstep.wait_timeout}, until the latest cut satisfies {@code condition}. */
+    public CompletableFuture<Void> awaitCut(Predicate<Cut> condition, Function<Cut, String> describeLag) {
+        if (condition.test(lane.cluster().latestCut())) {
+            return Futures.DONE;
+        }
+        return cancellation.start(result -> {
+            lane.cutWaiters().add(condition, settings().waitTimeoutNanos(), describeLag, result);
+            return Cancellable.NONE;
+        });
+    }
+
+    public CompletableFuture<Catalog> awaitCatalogAfter(long version) {
+        return awaitCut(
+                        _ -> lane.cluster().metadata().catalog().version() > version,
+                        _ -> "node " + lane.runtime().nodeId() + " has not received the schema after version "
+                                + version)
+                .thenApply(_ -> lane.cluster().metadata().catalog());
+    }
+
+    /** Sends a request that writes nothing, and adds the position that it observed to the token. */
+    public CompletableFuture<ShardResult> callShard(Consumer<Consumer<ShardResult>> request) {
+        return this.<ShardResult>call((onResult, _) -> request.accept(onResult)).thenApply(result -> {
+            token.addResult(result);
+            if (result.error() != null) {
+                throw new SqlException(result.error());
+            }
+            return result;
+        });
+    }
+
+    public StatementOptions createStatementOptions() {
+        Settings settings = settings();
+        return new StatementOptions(
+                transaction.getTimestamp(),
+                settings.timeZone().equals(ZoneOffset.UTC)
+                        ? null
+                        : settings.timeZone().getId(),
+                (int) NANOSECONDS.toMillis(settings.waitTimeoutNanos()),
+                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()));
+    }
+
+    private static int findUserId(Catalog catalog, String name) {
+        User entry = catalog.findUser(name);
+        if (entry == null && !catalog.users().isEmpty()) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"" + name + "\" does not exist");
+        }
+        return entry == null ? NO_USER : entry.id();
+    }
+}

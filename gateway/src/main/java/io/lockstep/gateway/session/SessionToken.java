@@ -1,0 +1,184 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.gateway.token.Token;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.sql.SqlState;
+import java.util.concurrent.CompletableFuture;
+
+/** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
+public final class SessionToken {
+    static final int NO_SHARD = -1;
+
+    private final Session session;
+    private final Lane lane;
+    private final ClusterView cluster;
+    private final Token token = new Token();
+    private long lastReadCut = Token.NO_CUT;
+    private int lastCommitShardId;
+    private long lastCommitIndex;
+
+    SessionToken(Session session, Lane lane) {
+        this.session = session;
+        this.lane = lane;
+        this.cluster = lane.cluster();
+    }
+
+    /** Returns the lowest cut that a read may use, once {@link #awaitCoverage} has completed. */
+    public long minimumCut() {
+        return token.cut();
+    }
+
+    public void addCut(long cutNumber) {
+        token.addCut(cutNumber);
+    }
+
+    public void addReadCut(long cutNumber) {
+        lastReadCut = cutNumber;
+        token.addCut(cutNumber);
+    }
+
+    /** Records the position that a shard reply wrote or observed. Errors reveal state too. */
+    public void addResult(ShardResult result) {
+        token.addPosition(result.shardId(), result.index());
+        if (result.committed()) {
+            lastCommitShardId = result.shardId();
+            lastCommitIndex = result.index();
+        }
+    }
+
+    /** Waits until a cut covers the token or, if {@code isLatest}, every write acknowledged to anyone. */
+    public CompletableFuture<Void> awaitCoverage(boolean isLatest) {
+        if (!isLatest) {
+            return awaitPositions(NO_SHARD);
+        }
+        long timeoutNanos = session.settings().waitTimeoutNanos();
+        return session.<Long>call(
+                        (onCut, onError) -> lane.controller().fetchFreshCut(timeoutNanos, onCut::accept, onError))
+                .thenAccept(token::addCut)
+                .thenCompose(_ -> awaitPositions(NO_SHARD));
+    }
+
+    /** Waits until a cut covers writes that have committed. Never fails, since an error would deny the commit. */
+    public CompletableFuture<Void> awaitVisibility() {
+        return Futures.call(() -> awaitPositions(NO_SHARD)).exceptionally(failure -> {
+            session.sendWarning(
+                    SqlState.WARNING,
+                    "the writes are committed, but no cut covers them yet: "
+                            + Futures.toSqlError(failure).message());
+            return null;
+        });
+    }
+
+    /**
+     * Waits until a write to {@code shardId} may commit. Any cut that contains the write is later than the one awaited
+     * here, so it also contains everything that the session did before. The shard's own log orders its own positions.
+     */
+    CompletableFuture<Void> awaitAdmission(int shardId) {
+        CompletableFuture<Void> admission = awaitPositions(shardId);
+        if (admission.isDone()) {
+            return admission;
+        }
+        GatewayMetrics.OperationMeter meter = lane.resources().metrics().admissionWaits();
+        long startNanos = meter.start(lane.loop());
+        return admission.thenRun(() -> meter.finish(lane.loop(), startNanos));
+    }
+
+    /** Returns whether the token names a cut, and so perhaps a schema, that this node has not received yet. */
+    public boolean isAheadOfNode() {
+        return token.cut() > cluster.latestCut().number();
+    }
+
+    public CompletableFuture<Void> awaitNode() {
+        long cutNumber = token.cut();
+        return session.awaitCut(
+                cut -> cut.number() >= cutNumber,
+                cut -> "node %d is at cut %d, but the session has seen cut %d"
+                        .formatted(lane.runtime().nodeId(), cut.number(), cutNumber));
+    }
+
+    /** Adds the latest committed position of {@code shardId}. */
+    public CompletableFuture<Void> readPosition(int shardId) {
+        return session.callShard(callback -> lane.shards().readPosition(shardId, callback))
+                .thenAccept(_ -> {});
+    }
+
+    /** Returns whether the token has changed since the last call. */
+    public boolean pollChanged() {
+        return token.pollChanged();
+    }
+
+    public String encode() {
+        return token.encode(cluster.metadata().clusterId());
+    }
+
+    void merge(String text, boolean replacesSession) {
+        ClusterMetadata metadata = cluster.metadata();
+        Token other = text.isEmpty() ? new Token() : Token.decode(text, metadata.clusterId(), metadata.shardCount());
+        if (replacesSession) {
+            token.clear();
+            lastReadCut = Token.NO_CUT;
+            lastCommitIndex = 0;
+        }
+        token.addAll(other);
+    }
+
+    boolean isCoveredBy(Cut cut) {
+        return token.cut() <= cut.number() && findUncoveredPosition(cut, NO_SHARD) < 0;
+    }
+
+    long lastReadCut() {
+        return lastReadCut;
+    }
+
+    String formatCommitPosition() {
+        return lastCommitIndex == 0 ? "" : lastCommitShardId + ":" + lastCommitIndex;
+    }
+
+    private CompletableFuture<Void> awaitPositions(int exemptShardId) {
+        if (token.positionCount() == 0) {
+            return Futures.DONE;
+        }
+        return session.awaitCut(
+                        cut -> findUncoveredPosition(cut, exemptShardId) < 0, cut -> describeLag(cut, exemptShardId))
+                .thenRun(() -> token.compact(this::findFirstCoveringCut));
+    }
+
+    private int findUncoveredPosition(Cut cut, int exemptShardId) {
+        for (int i = 0; i < token.positionCount(); i++) {
+            if (token.getShardId(i) != exemptShardId && !cut.covers(token.getShardId(i), token.getLogIndex(i))) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    private String describeLag(Cut cut, int exemptShardId) {
+        int position = findUncoveredPosition(cut, exemptShardId);
+        int shardId = token.getShardId(position);
+        return "shard %d lags: cut %d covers its log up to index %d, but the session needs index %d"
+                .formatted(shardId, cut.number(), cut.index(shardId), token.getLogIndex(position));
+    }
+
+    /** Prefers the first covering cut to the latest, which the views have usually not applied yet. */
+    private long findFirstCoveringCut(int shardId, long logIndex) {
+        Cut latest = cluster.latestCut();
+        if (!latest.covers(shardId, logIndex)) {
+            return Token.NO_CUT;
+        }
+        long low = token.cut();
+        long high = latest.number();
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            Cut cut = cluster.findCut(middle);
+            if (cut != null && cut.covers(shardId, logIndex)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return high;
+    }
+}

@@ -1,0 +1,86 @@
+package io.lockstep.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.sql.catalog.Catalog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One statement for the shard of one key, and later its result. */
+public final class ShardCall {
+    /** Plans a write again after a schema change. Throws 40001 if its parameters or results would differ. */
+    public interface Replanner {
+        ShardPlan replan(Catalog catalog);
+    }
+
+    private static final int FIXED_VALUE_BYTES = 16;
+
+    private final @Nullable Replanner replanner;
+    private ShardStatement statement;
+    private long catalogVersion;
+    private @Nullable StatementResult result;
+
+    private ShardCall(ShardStatement statement, long catalogVersion, @Nullable Replanner replanner) {
+        this.statement = statement;
+        this.catalogVersion = catalogVersion;
+        this.replanner = replanner;
+    }
+
+    public static ShardCall ofQuery(ShardStatement statement) {
+        return new ShardCall(statement, 0, null);
+    }
+
+    public static ShardCall ofWrite(ShardStatement statement, long catalogVersion, Replanner replanner) {
+        return new ShardCall(statement, catalogVersion, replanner);
+    }
+
+    public boolean hasResult() {
+        return result != null;
+    }
+
+    public StatementResult getResult() {
+        return requireNonNull(result, "the statement has not succeeded");
+    }
+
+    ShardStatement statement() {
+        return statement;
+    }
+
+    boolean isWrite() {
+        return replanner != null;
+    }
+
+    void setResult(StatementResult value) {
+        result = value;
+    }
+
+    CompletableFuture<Void> replan(Session session) {
+        return session.awaitCatalogAfter(catalogVersion).thenAccept(catalog -> {
+            catalogVersion = catalog.version();
+            statement = new ShardStatement(
+                    requireNonNull(replanner).replan(catalog), statement.parameters(), statement.rows());
+        });
+    }
+
+    long estimateBytes() {
+        return estimateBytes(statement.parameters()) + (statement.rows() == null ? 0 : statement.rows().length);
+    }
+
+    public static long estimateBytes(Object[] values) {
+        long byteCount = 0;
+        for (Object value : values) {
+            if (value instanceof String text) {
+                byteCount += text.length();
+            } else if (value instanceof byte[] bytes) {
+                byteCount += bytes.length;
+            } else if (!(value instanceof Long) && value instanceof List<?> elements) {
+                byteCount += estimateBytes(elements.toArray());
+            }
+        }
+        return byteCount + (long) FIXED_VALUE_BYTES * values.length;
+    }
+}

@@ -1,0 +1,343 @@
+package io.lockstep.gateway.session;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.plan.SessionCommand.Isolation;
+import io.lockstep.sql.plan.SessionCommand.TransactionModes;
+import io.lockstep.sql.type.DateTimes;
+import io.lockstep.storage.ByteKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The current transaction of a session: a block after BEGIN, or else the implicit one that lasts until Sync. */
+public final class Transaction {
+    private static final int MAX_SAVEPOINT_COUNT = 10_000;
+    private static final int[] NO_KEYS = {};
+
+    private record Savepoint(String name, SessionParameters.State parameters, int[] writes, int schemaChangeCount) {}
+
+    private final Session session;
+    private final List<Savepoint> savepoints = new ArrayList<>(0);
+    private Runnable finishListener = () -> {};
+    private boolean isInBlock;
+    private boolean isFailed;
+    private boolean hasReadWithoutLock;
+    private @Nullable Isolation isolation;
+    private @Nullable Boolean isReadOnly;
+    private @Nullable Long timestamp;
+    private @Nullable WriteSet writes;
+    private @Nullable SchemaChanges schemaChanges;
+    private @Nullable Snapshot snapshot;
+    private long bulkRowCount;
+
+    Transaction(Session session) {
+        this.session = session;
+    }
+
+    public void setFinishListener(Runnable listener) {
+        finishListener = listener;
+    }
+
+    public boolean isInBlock() {
+        return isInBlock;
+    }
+
+    public boolean isFailed() {
+        return isFailed;
+    }
+
+    public boolean isReadOnly() {
+        return isReadOnly == null ? session.settings().isReadOnlyByDefault() : isReadOnly;
+    }
+
+    /** Returns whether all statements read at one cut. */
+    public boolean holdsOneCut() {
+        return isInBlock && isReadOnly();
+    }
+
+    /** Returns whether a read must hold the lock on its shard key value. */
+    public boolean locksReads() {
+        return (isInBlock || writes != null) && !isReadOnly() && getIsolation() != Isolation.READ_COMMITTED;
+    }
+
+    Isolation getIsolation() {
+        return isolation == null
+                ? SessionParameters.parseIsolation(session.settings().defaultIsolation())
+                : isolation;
+    }
+
+    /** Returns the value of {@code now()}. */
+    public long getTimestamp() {
+        if (timestamp == null) {
+            timestamp = DateTimes.fromUnixMicros(session.lane().loop().wallClockMicros());
+        }
+        return timestamp;
+    }
+
+    /** Returns the schema that statements are bound against. */
+    public Catalog getCatalog() {
+        if (schemaChanges != null && schemaChanges.hasUnpublishedChanges()) {
+            return schemaChanges.getLocalCatalog();
+        }
+        return snapshot == null ? session.lane().cluster().metadata().catalog() : snapshot.catalog();
+    }
+
+    public boolean hasUnpublishedSchema() {
+        return schemaChanges != null && schemaChanges.hasUnpublishedChanges();
+    }
+
+    public SchemaChanges getSchemaChanges() {
+        if (schemaChanges == null) {
+            schemaChanges = new SchemaChanges(session);
+        }
+        return schemaChanges;
+    }
+
+    public void begin(TransactionModes modes) {
+        if (isInBlock) {
+            session.sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        isInBlock = true;
+        setModes(modes);
+    }
+
+    public void setModes(TransactionModes modes) {
+        boolean isChange = (modes.isolation() != null && modes.isolation() != getIsolation())
+                || (modes.isReadOnly() != null && modes.isReadOnly() != isReadOnly());
+        if (isChange && (hasReadWithoutLock || writes != null || schemaChanges != null)) {
+            throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "transaction modes must be set before any query");
+        }
+        isolation = modes.isolation() == null ? getIsolation() : modes.isolation();
+        isReadOnly = modes.isReadOnly() == null ? isReadOnly() : modes.isReadOnly();
+    }
+
+    /** Records a read of a view or of unlocked rows, if the isolation level allows one. */
+    public void recordReadWithoutLock() {
+        if (locksReads()) {
+            throw createIsolationError();
+        }
+        hasReadWithoutLock = true;
+    }
+
+    public Set<ByteKey> getLockedKeys() {
+        return writes == null ? Set.of() : writes.keys();
+    }
+
+    /** Queues {@code call}, or only the lock if it is null, until the next {@link #flush} or {@link #commit}. */
+    public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
+        if (writes == null) {
+            writes = new WriteSet(session);
+        }
+        if (!writes.keys().isEmpty() && !writes.keys().contains(shardKey)) {
+            checkSecondKey();
+        }
+        if (hasReadWithoutLock && getIsolation() != Isolation.READ_COMMITTED) {
+            throw createIsolationError();
+        }
+        writes.add(shardKey, call);
+    }
+
+    /** Throws unless this transaction may write under more than one shard key value. */
+    public void checkSecondKey() {
+        if (getIsolation() != Isolation.READ_COMMITTED) {
+            throw createIsolationError();
+        }
+        if (!session.settings().isPerKey()) {
+            throw new SqlException(
+                            SqlState.INVALID_TRANSACTION_STATE,
+                            "a transaction can write under only one shard key value")
+                    .withHint(
+                            "Use one transaction per value, or SET lockstep.atomicity = 'per_key' to commit each value separately.");
+        }
+    }
+
+    /** Records rows that a bulk write has committed ahead of this transaction. */
+    public void recordBulkRows(long rowCount) {
+        bulkRowCount += rowCount;
+    }
+
+    public boolean isQueueFull() {
+        return writes != null && writes.isFull();
+    }
+
+    /** Runs the queued statements without committing. */
+    public CompletableFuture<Void> flush() {
+        return writes == null ? Futures.DONE : Futures.call(writes::flush);
+    }
+
+    /** Commits the writes so far and continues, before an operation that cannot be part of them. */
+    public CompletableFuture<Void> commitWritesEarly() {
+        savepoints.clear();
+        return writes == null ? Futures.DONE : commitWrites(writes);
+    }
+
+    public CompletableFuture<Void> commit() {
+        WriteSet committedWrites = writes;
+        SchemaChanges committedChanges = schemaChanges;
+        if (committedWrites == null && committedChanges == null) {
+            return finish(true);
+        }
+        CompletableFuture<Void> outcome = committedWrites == null ? Futures.DONE : commitWrites(committedWrites);
+        if (committedChanges != null) {
+            outcome = outcome.thenCompose(_ -> committedChanges.commit(committedWrites != null));
+        }
+        return outcome.whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        // A failed COMMIT ends the block. If a statement before it failed, the client skips the COMMIT.
+                        isInBlock &= committedWrites != null && committedWrites.hasFailedStatement();
+                        savepoints.clear();
+                    }
+                })
+                .thenCompose(_ -> finish(true));
+    }
+
+    /** Never fails. */
+    public CompletableFuture<Void> rollBack() {
+        if (writes != null) {
+            writes.rollBackTo(NO_KEYS);
+        }
+        if (bulkRowCount > 0) {
+            session.sendWarning(
+                    SqlState.WARNING, bulkRowCount + " rows stay committed, because lockstep.atomicity is per_key");
+        }
+        return schemaChanges == null ? finish(false) : schemaChanges.rollBack().thenCompose(_ -> finish(false));
+    }
+
+    /** Handles the failure of a statement. Locks are released at once, unless a savepoint can resume the block. */
+    public CompletableFuture<Void> abort() {
+        boolean wasInBlock = isInBlock;
+        return (savepoints.isEmpty() || (writes != null && !writes.isRecoverable()) ? rollBack() : Futures.DONE)
+                .thenRun(() -> {
+                    isInBlock = wasInBlock;
+                    isFailed = wasInBlock;
+                });
+    }
+
+    public void createSavepoint(String name) {
+        checkInBlock("SAVEPOINT");
+        if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
+        }
+        savepoints.add(new Savepoint(
+                name,
+                session.parameters().state(),
+                writes == null ? NO_KEYS : writes.createSavepoint(),
+                schemaChanges == null ? 0 : schemaChanges.size()));
+    }
+
+    public void releaseSavepoint(String name) {
+        checkInBlock("RELEASE SAVEPOINT");
+        savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+    }
+
+    public void rollBackToSavepoint(String name) {
+        checkInBlock("ROLLBACK TO SAVEPOINT");
+        savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
+        Savepoint savepoint = savepoints.getLast();
+        if (schemaChanges != null) {
+            schemaChanges.rollBackTo(savepoint.schemaChangeCount);
+        }
+        if (writes != null) {
+            writes.rollBackTo(savepoint.writes);
+        }
+        session.parameters().update(savepoint.parameters);
+        isFailed = false;
+    }
+
+    public void checkOutsideBlock(String operation) {
+        if (isInBlock) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, operation + " cannot run inside a transaction block");
+        }
+    }
+
+    public void checkInBlock(String operation) {
+        if (!isInBlock) {
+            throw new SqlException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, operation + " can only be used in transaction blocks");
+        }
+    }
+
+    /** Returns the cut that a read-only block holds, or null before its first read. */
+    public @Nullable Snapshot getHeldSnapshot() {
+        return snapshot;
+    }
+
+    /** Returns the cut for a statement to read at. Pass it to {@link #releaseSnapshot} afterwards. */
+    public CompletableFuture<Snapshot> acquireSnapshot(boolean isLatest) {
+        if (snapshot != null) {
+            if (!session.token().isCoveredBy(snapshot.cut())) {
+                throw new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "the token is newer than cut " + snapshot.cut().number()
+                                        + ", which this transaction holds")
+                        .withHint("Set the token before the transaction's first read.");
+            }
+            return CompletableFuture.completedFuture(snapshot);
+        }
+        return Snapshot.acquire(session, isLatest).thenApply(acquired -> {
+            snapshot = holdsOneCut() ? acquired : null;
+            return acquired;
+        });
+    }
+
+    public void releaseSnapshot(Snapshot released) {
+        if (!released.equals(snapshot)) {
+            released.close();
+        }
+    }
+
+    private CompletableFuture<Void> commitWrites(WriteSet committed) {
+        GatewayMetrics.OperationMeter meter =
+                session.lane().resources().metrics().writes();
+        long startNanos = meter.start(session.lane().loop());
+        return Futures.call(committed::commit).thenCompose(_ -> {
+            writes = null;
+            meter.finish(session.lane().loop(), startNanos);
+            return session.settings().isPerKey() ? session.token().awaitVisibility() : Futures.DONE;
+        });
+    }
+
+    private CompletableFuture<Void> finish(boolean isCommitted) {
+        finishListener.run();
+        session.parameters().finishTransaction(isCommitted);
+        if (snapshot != null) {
+            snapshot.close();
+        }
+        savepoints.clear();
+        isInBlock = false;
+        isFailed = false;
+        hasReadWithoutLock = false;
+        isolation = null;
+        isReadOnly = null;
+        timestamp = null;
+        writes = null;
+        schemaChanges = null;
+        snapshot = null;
+        bulkRowCount = 0;
+        return session.releaseTransactionLocks();
+    }
+
+    private static SqlException createIsolationError() {
+        return new SqlException(
+                        SqlState.INVALID_TRANSACTION_STATE,
+                        "a read-write transaction above READ COMMITTED can access only the table rows of one shard key value")
+                .withHint("Use BEGIN READ ONLY to read views and other values at one cut, or READ COMMITTED.");
+    }
+
+    private int findSavepoint(String name) {
+        int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(name);
+        if (index < 0) {
+            throw new SqlException(
+                    SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+        }
+        return index;
+    }
+}

@@ -1,0 +1,234 @@
+package io.lockstep.gateway.session;
+
+import com.google.common.collect.Lists;
+import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.ByteKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard key values that a transaction locks, with the statements that have not been sent yet. Statements are sent
+ * as late as possible, so that a pipelined transaction reaches its shard as one request. There is more than one key
+ * only under {@code per_key} atomicity.
+ */
+final class WriteSet {
+    private static final int MAX_KEY_COUNT = 10_000;
+    private static final int MAX_CONCURRENT_REQUESTS = 256;
+    private static final int FULL_CALL_COUNT = 1024;
+    private static final long FULL_BYTES = 1 << 20;
+
+    /** The transaction on the shard of one key. */
+    private static final class Participant {
+        final int shardId;
+        final ShardTransaction transaction;
+        final List<ShardCall> unsentCalls = new ArrayList<>(4);
+        boolean isLocked;
+        boolean hasWrites;
+        boolean isCommitted;
+
+        @Nullable
+        SqlError error;
+
+        Participant(ShardClient client, byte[] shardKey) {
+            shardId = client.shardOf(shardKey);
+            transaction = client.begin(shardKey);
+        }
+    }
+
+    private final Session session;
+    private final SequencedMap<ByteKey, Participant> participants = LinkedHashMap.newLinkedHashMap(1);
+    private int unsentCallCount;
+    private long unsentBytes;
+    private boolean isRecoverable = true;
+    private boolean hasFailedStatement;
+    /** The error of a write, which stands until a rollback to a savepoint. */
+    private @Nullable SqlError failure;
+
+    WriteSet(Session session) {
+        this.session = session;
+    }
+
+    Set<ByteKey> keys() {
+        return participants.keySet();
+    }
+
+    /** Queues {@code call}, or only the acquisition of the lock if it is null. */
+    void add(ByteKey key, @Nullable ShardCall call) {
+        Participant participant = participants.get(key);
+        if (participant == null) {
+            if (participants.size() == MAX_KEY_COUNT) {
+                throw new SqlException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "a transaction can lock at most " + MAX_KEY_COUNT + " shard key values");
+            }
+            participant = new Participant(session.lane().shards(), key.bytes());
+            participants.put(key, participant);
+        }
+        if (call != null) {
+            participant.unsentCalls.add(call);
+            participant.hasWrites |= call.isWrite();
+            unsentCallCount++;
+            unsentBytes += call.estimateBytes();
+        }
+    }
+
+    boolean isFull() {
+        return unsentCallCount >= FULL_CALL_COUNT || unsentBytes >= FULL_BYTES;
+    }
+
+    /** Returns whether the shards still hold the transaction, so that it can go on from a savepoint. */
+    boolean isRecoverable() {
+        return isRecoverable;
+    }
+
+    /** Returns whether the last failure belongs to a statement, as opposed to the commit that followed it. */
+    boolean hasFailedStatement() {
+        return hasFailedStatement || unsentCallCount > 0;
+    }
+
+    CompletableFuture<Void> flush() {
+        return sendAll(
+                participants.values().stream()
+                        .filter(participant -> !participant.isLocked || !participant.unsentCalls.isEmpty())
+                        .toList(),
+                false);
+    }
+
+    CompletableFuture<Void> commit() {
+        if (participants.isEmpty()) {
+            return Futures.DONE;
+        }
+        List<Participant> all = List.copyOf(participants.values());
+        Participant first = all.getFirst();
+        CompletableFuture<Void> admission = all.size() == 1 && !first.hasWrites
+                ? Futures.DONE
+                : session.token().awaitAdmission(all.size() == 1 ? first.shardId : SessionToken.NO_SHARD);
+        return admission.thenCompose(_ -> sendAll(all, true));
+    }
+
+    /** Returns the number of statements in effect under each key. Requires a flush. */
+    int[] createSavepoint() {
+        return participants.values().stream()
+                .mapToInt(participant -> participant.transaction.statementCount())
+                .toArray();
+    }
+
+    /** Undoes what followed {@code savepoint}, and unlocks the keys that it does not have. */
+    void rollBackTo(int[] savepoint) {
+        while (participants.size() > savepoint.length) {
+            participants.pollLastEntry().getValue().transaction.rollback();
+        }
+        int index = 0;
+        for (Participant participant : participants.values()) {
+            participant.transaction.rollbackTo(savepoint[index++]);
+            participant.unsentCalls.clear();
+            participant.error = null;
+        }
+        failure = null;
+        unsentCallCount = 0;
+        unsentBytes = 0;
+    }
+
+    private CompletableFuture<Void> sendAll(List<Participant> targets, boolean commits) {
+        if (failure != null) {
+            throw new SqlException(failure);
+        }
+        session.cancellation().throwIfCancelled();
+        unsentCallCount = 0;
+        unsentBytes = 0;
+        CompletableFuture<Void> replies;
+        if (targets.size() == 1) {
+            replies = send(targets.getFirst(), commits);
+        } else {
+            Iterator<Participant> queue = targets.iterator();
+            CompletableFuture<?>[] senders =
+                    new CompletableFuture<?>[Math.min(targets.size(), MAX_CONCURRENT_REQUESTS)];
+            Arrays.setAll(senders, _ -> Futures.repeatWhile(queue::hasNext, () -> send(queue.next(), commits)));
+            replies = CompletableFuture.allOf(senders);
+        }
+        // A commit in flight may still succeed, so a cancellation only ends lock waits and the replies decide.
+        return session.cancellation()
+                .addListener(replies, () -> {
+                    isRecoverable = false;
+                    targets.forEach(participant -> participant.transaction.rollback());
+                })
+                .thenRun(() -> throwFirstError(targets));
+    }
+
+    /** Never fails: the outcome is recorded in {@code participant}. */
+    private CompletableFuture<Void> send(Participant participant, boolean commits) {
+        participant.error = session.cancellation().reason();
+        if (participant.error != null) {
+            return Futures.DONE;
+        }
+        List<ShardStatement> statements = List.copyOf(Lists.transform(participant.unsentCalls, ShardCall::statement));
+        CompletableFuture<ShardResult> reply = new CompletableFuture<>();
+        if (commits) {
+            participant.transaction.commit(statements, session.createStatementOptions(), reply::complete);
+        } else {
+            participant.transaction.execute(statements, session.createStatementOptions(), reply::complete);
+        }
+        return reply.thenCompose(result -> handleReply(participant, result, commits));
+    }
+
+    private CompletableFuture<Void> handleReply(Participant participant, ShardResult result, boolean commits) {
+        session.token().addResult(result);
+        List<ShardCall> calls = participant.unsentCalls;
+        for (int i = 0; i < result.statements().size(); i++) {
+            calls.get(i).setResult(result.statements().get(i));
+        }
+        calls.subList(0, result.statements().size()).clear();
+        participant.error = result.error();
+        participant.isLocked |= result.error() == null;
+        participant.isCommitted = commits && result.error() == null;
+        if (!result.isStalePlan() || calls.isEmpty() || !calls.getFirst().isWrite()) {
+            return Futures.DONE;
+        }
+        return Futures.call(() -> calls.getFirst().replan(session))
+                .thenCompose(_ -> send(participant, commits))
+                .exceptionally(cause -> {
+                    participant.error = Futures.toSqlError(cause);
+                    return null;
+                });
+    }
+
+    private void throwFirstError(List<Participant> targets) {
+        SqlError error = null;
+        int committedCount = 0;
+        hasFailedStatement = false;
+        for (Participant participant : targets) {
+            hasFailedStatement |= !participant.unsentCalls.isEmpty();
+            committedCount += participant.isCommitted ? 1 : 0;
+            if (participant.error != null) {
+                error = PartialCommits.chooseError(error, participant.error);
+            }
+        }
+        if (error != null) {
+            error = PartialCommits.chooseError(session.cancellation().reason(), error);
+            if (committedCount > 0) {
+                error = PartialCommits.describe(
+                        error, "the writes under " + committedCount + " of " + targets.size() + " shard key values");
+            }
+            // Only queries report a stale plan, and their statement starts over.
+            if (error.equals(ShardResult.STALE_PLAN)) {
+                targets.forEach(participant -> participant.unsentCalls.removeIf(call -> !call.isWrite()));
+            } else {
+                failure = error;
+            }
+            throw new SqlException(error);
+        }
+    }
+}

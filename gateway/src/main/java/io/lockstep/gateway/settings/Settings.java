@@ -1,0 +1,117 @@
+package io.lockstep.gateway.settings;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.time.ZoneId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable assignment of all configuration parameters, with those that statements need already parsed. */
+public final class Settings {
+    public static final Settings DEFAULTS = new Settings(ImmutableMap.of());
+
+    private static final int MAX_OVERRIDE_COUNT = 128;
+    private static final int MAX_VALUE_LENGTH = 8192;
+
+    private final ImmutableMap<String, String> overrides;
+    private final ZoneId timeZone;
+    private final long waitTimeoutNanos;
+    private final long statementTimeoutNanos;
+    private final long lockTimeoutNanos;
+    private final long idleInTransactionTimeoutNanos;
+    private final boolean isPerKey;
+    private final boolean readsLatest;
+    private final boolean isReadOnlyByDefault;
+    private final String defaultIsolation;
+
+    private Settings(ImmutableMap<String, String> overrides) {
+        this.overrides = overrides;
+        timeZone = SettingValues.parseTimeZone(get(Setting.TIME_ZONE));
+        waitTimeoutNanos = parseNanos(Setting.WAIT_TIMEOUT);
+        statementTimeoutNanos = parseNanos(Setting.STATEMENT_TIMEOUT);
+        lockTimeoutNanos = parseNanos(Setting.LOCK_TIMEOUT);
+        idleInTransactionTimeoutNanos = parseNanos(Setting.IDLE_IN_TRANSACTION_TIMEOUT);
+        isPerKey = get(Setting.ATOMICITY).equals("per_key");
+        readsLatest = get(Setting.READ_CONSISTENCY).equals("latest");
+        isReadOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
+        defaultIsolation = get(Setting.DEFAULT_ISOLATION);
+    }
+
+    public String get(Setting setting) {
+        return Objects.requireNonNullElse(overrides.get(setting.parameterName()), setting.defaultValue());
+    }
+
+    /** Returns the value of a built-in or application-defined parameter, or null if there is none. */
+    public @Nullable String find(String name) {
+        Setting setting = Setting.findByName(name);
+        return setting == null ? overrides.get(Ascii.toLowerCase(name)) : get(setting);
+    }
+
+    /** Returns a copy with one parameter changed. Applications may define parameters under their own prefix. */
+    public Settings with(String name, String value) {
+        Setting setting = Setting.findByName(name);
+        String key = setting == null ? Ascii.toLowerCase(name) : setting.parameterName();
+        if (setting == null && (!key.contains(".") || key.startsWith("lockstep."))) {
+            throw createUnrecognizedError(name);
+        }
+        if (value.length() > MAX_VALUE_LENGTH
+                || (overrides.size() >= MAX_OVERRIDE_COUNT && !overrides.containsKey(key))) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "cannot set \"" + name + "\": a session is limited to " + MAX_OVERRIDE_COUNT + " parameters of "
+                            + MAX_VALUE_LENGTH + " characters");
+        }
+        return new Settings(ImmutableMap.<String, String>builder()
+                .putAll(overrides)
+                .put(key, setting == null ? value : setting.normalize(value))
+                .buildKeepingLast());
+    }
+
+    public static SqlException createUnrecognizedError(String name) {
+        return new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+
+    public ZoneId timeZone() {
+        return timeZone;
+    }
+
+    public long waitTimeoutNanos() {
+        return waitTimeoutNanos;
+    }
+
+    public long statementTimeoutNanos() {
+        return statementTimeoutNanos;
+    }
+
+    public long lockTimeoutNanos() {
+        return lockTimeoutNanos;
+    }
+
+    public long idleInTransactionTimeoutNanos() {
+        return idleInTransactionTimeoutNanos;
+    }
+
+    public boolean isPerKey() {
+        return isPerKey;
+    }
+
+    public boolean readsLatest() {
+        return readsLatest;
+    }
+
+    public boolean isReadOnlyByDefault() {
+        return isReadOnlyByDefault;
+    }
+
+    public String defaultIsolation() {
+        return defaultIsolation;
+    }
+
+    private long parseNanos(Setting setting) {
+        return MILLISECONDS.toNanos(SettingValues.parseMillis(get(setting)));
+    }
+}

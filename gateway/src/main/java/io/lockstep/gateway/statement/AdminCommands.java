@@ -1,0 +1,105 @@
+package io.lockstep.gateway.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.query.PreparedQuery;
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.SchemaChanges;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.Transaction;
+import io.lockstep.pgwire.ScramVerifier;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The statements that the controller applies: schema changes, rebuilds, users and cluster settings. */
+final class AdminCommands {
+    private AdminCommands() {}
+
+    static CompletableFuture<Void> changeSchema(Session session, Catalog catalog, Command.Ddl ddl) {
+        ddl.notices().forEach(session::sendNotice);
+        CatalogChange change = ddl.change();
+        if (change == null) {
+            return Futures.DONE;
+        }
+        List<SchemaChanges.Validation> validations = Stream.ofNullable(ddl.validation())
+                .map(validation -> new SchemaChanges.Validation(
+                        () -> Futures.forEach(validation.checks(), check -> checkRows(session, check)),
+                        validation.undo()))
+                .toList();
+        Transaction transaction = session.transaction();
+        if (transaction.isInBlock()) {
+            transaction.getSchemaChanges().add(catalog, change, validations);
+            return Futures.DONE;
+        }
+        return transaction
+                .commitWritesEarly()
+                .thenCompose(_ -> SchemaChanges.apply(session, change, null, validations));
+    }
+
+    static CompletableFuture<Void> refreshView(Session session, int viewId) {
+        if (session.transaction().hasUnpublishedSchema()
+                && session.lane().cluster().metadata().catalog().findView(viewId) == null) {
+            return Futures.DONE; // COMMIT builds it.
+        }
+        return session.changeSchema(
+                (onEffective, onError) -> session.lane().controller().rebuild(viewId, onEffective, onError));
+    }
+
+    static CompletableFuture<Void> defineUser(Session session, Catalog catalog, Command.DefineUser user) {
+        if (user.isNew()
+                || user.privilege() != null
+                || !user.name().equals(session.user())
+                || session.transaction().isReadOnly()) {
+            session.checkAccess(Privilege.ADMIN, user.isNew() ? "CREATE USER" : "ALTER USER");
+        }
+        String password = user.password();
+        if (password == null ? user.isNew() : password.isEmpty()) {
+            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "user \"" + user.name() + "\" needs a password");
+        }
+        String verifier = password == null || ScramVerifier.tryDecode(password) != null
+                ? password
+                : ScramVerifier.fromPassword(
+                                password, session.lane().resources().secretRandom())
+                        .encode();
+        CatalogChange change = user.isNew()
+                ? new CatalogChange.CreateUser(
+                        user.name(),
+                        requireNonNull(verifier),
+                        Objects.requireNonNullElse(user.privilege(), Privilege.READ))
+                : new CatalogChange.AlterUser(user.name(), verifier, user.privilege());
+        return changeSchema(session, catalog, new Command.Ddl(change, List.of(), null));
+    }
+
+    static CompletableFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {
+        session.transaction().checkOutsideBlock("ALTER SYSTEM");
+        return session.call((onDone, onError) -> session.lane()
+                .controller()
+                .alterSystem(setting.name(), setting.value(), () -> onDone.accept(null), onError));
+    }
+
+    private static CompletableFuture<Void> checkRows(Session session, Command.RowCheck check) {
+        Plan firstViolation = new Plan.Limit(check.violations(), new Expression.Literal(1L, SqlType.BIGINT), null);
+        return new PreparedQuery(session.lane().cluster().metadata().catalog(), firstViolation, true)
+                .collectRows(session, new Object[0])
+                .thenAccept(rows -> {
+                    if (!rows.isEmpty()) {
+                        throw new SqlException(check.error());
+                    }
+                })
+                .exceptionallyCompose(failure -> Futures.isError(failure, ShardResult.STALE_PLAN)
+                        ? checkRows(session, check)
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

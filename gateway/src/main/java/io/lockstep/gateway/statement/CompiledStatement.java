@@ -1,0 +1,154 @@
+package io.lockstep.gateway.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.lockstep.gateway.query.PageRead;
+import io.lockstep.gateway.query.PreparedQuery;
+import io.lockstep.gateway.write.PreparedWrite;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.plan.BoundStatement;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.SessionCommand;
+import io.lockstep.sql.type.SqlType;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A bound statement with the executable forms of its plans, which are created on first use. */
+final class CompiledStatement {
+    /** The statement of an empty query string, and the only one without a tag. */
+    static final BoundStatement EMPTY_STATEMENT =
+            new BoundStatement(new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null);
+
+    private final Catalog catalog;
+    private final ZoneId timeZone;
+    private final BoundStatement bound;
+    private final Function<Catalog, BoundStatement> rebinder;
+    private final Privilege requiredPrivilege;
+    private final @Nullable PreparedQuery query;
+    private final @Nullable PageRead pageRead;
+    private @Nullable PreparedWrite write;
+    private @Nullable FormatCodes describedFormats;
+    private byte[] rowDescription = {};
+
+    CompiledStatement(
+            Catalog catalog, ZoneId timeZone, BoundStatement bound, Function<Catalog, BoundStatement> rebinder) {
+        this.catalog = catalog;
+        this.timeZone = timeZone;
+        this.bound = bound;
+        this.rebinder = rebinder;
+        this.requiredPrivilege = getRequiredPrivilege(bound.command());
+        Command.Query queryCommand = findQuery(bound.command());
+        this.query = queryCommand == null ? null : new PreparedQuery(catalog, queryCommand.plan(), false);
+        this.pageRead = query != null && bound.command() instanceof Command.Query ? query.createPageRead() : null;
+    }
+
+    boolean isValidFor(Catalog currentCatalog, ZoneId currentTimeZone) {
+        return catalog.version() == currentCatalog.version() && timeZone.equals(currentTimeZone);
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    BoundStatement bound() {
+        return bound;
+    }
+
+    Command command() {
+        return bound.command();
+    }
+
+    boolean isEmpty() {
+        return bound.tag().isEmpty();
+    }
+
+    Privilege requiredPrivilege() {
+        return requiredPrivilege;
+    }
+
+    @Nullable
+    PageRead pageRead() {
+        return pageRead;
+    }
+
+    PreparedQuery getQuery() {
+        return requireNonNull(query, bound.tag());
+    }
+
+    PreparedWrite getWrite() {
+        if (write == null) {
+            write = new PreparedWrite(catalog, requireNonNull(findWrite(command())), newer -> {
+                BoundStatement rebound = rebinder.apply(newer);
+                if (!listInputTypes(rebound).equals(listInputTypes(bound))) {
+                    throw new SqlException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "a concurrent schema change altered the types of the statement's input");
+                }
+                return requireNonNull(findWrite(rebound.command()));
+            });
+        }
+        return write;
+    }
+
+    /** Clients describe every execution, so the message is kept for the last formats. */
+    void writeRowDescription(ByteWriter out, FormatCodes formats) {
+        if (!formats.equals(describedFormats)) {
+            ByteWriter message = new ByteWriter();
+            BackendMessages.writeRowDescription(message, requireNonNull(bound.columns()), formats);
+            rowDescription = message.toByteArray();
+            describedFormats = formats;
+        }
+        out.writeBytes(rowDescription);
+    }
+
+    /** Returns whether the statement reads or writes a table or view. */
+    boolean accessesRows() {
+        return findWrite(command()) != null || (query != null && query.readsStoredRows());
+    }
+
+    static Command.@Nullable Query findQuery(Command command) {
+        return switch (command) {
+            case Command.Query select -> select;
+            case Command.CopyTo copy -> new Command.Query(copy.plan(), null);
+            case Command.DeclareCursor cursor -> findQuery(cursor.query().command());
+            default -> null;
+        };
+    }
+
+    private static Command.@Nullable Write findWrite(Command command) {
+        return command instanceof Command.CopyFrom copy
+                ? copy.insert()
+                : command instanceof Command.Write change ? change : null;
+    }
+
+    private static Privilege getRequiredPrivilege(Command command) {
+        return switch (command) {
+            case Command.Query select -> select.lock() == null ? Privilege.READ : Privilege.WRITE;
+            case Command.DeclareCursor cursor ->
+                getRequiredPrivilege(cursor.query().command());
+            case Command.CopyTo _, Command.Subscribe _, Command.Explain _, Command.Execute _, SessionCommand _ ->
+                Privilege.READ;
+            case Command.DefineUser _ ->
+                Privilege.READ; // Users may change their own password; the rest is checked later.
+            case Command.Write _, Command.CopyFrom _ -> Privilege.WRITE;
+            default -> Privilege.ADMIN;
+        };
+    }
+
+    private static List<SqlType> listInputTypes(BoundStatement statement) {
+        return statement.command() instanceof Command.CopyFrom copy
+                ? Lists.transform(copy.columns(), ResultColumn::type)
+                : statement.parameterTypes();
+    }
+}

@@ -1,0 +1,111 @@
+package io.lockstep.gateway.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.query.RowSources;
+import io.lockstep.gateway.query.StatementContext;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.pgwire.copy.CopyEncoder;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.CopyOptions;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.SessionCommand;
+import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The statements that consume a query other than by sending all its rows: cursors and {@code COPY TO}. */
+final class Cursors {
+    private Cursors() {}
+
+    /** Starts the query of {@code statement}, after queueing the lock of FOR UPDATE, which travels with its read. */
+    static CompletableFuture<RowSource> openQuery(Session session, CompiledStatement statement, Portal portal) {
+        WritePlan.Lock lock =
+                requireNonNull(CompiledStatement.findQuery(statement.command())).lock();
+        if (lock != null) {
+            Object key = ExpressionCompiler.compile(lock.shardKey())
+                    .evaluate(new Object[0], new StatementContext(session, portal.parameters()));
+            if (key != null) {
+                session.transaction().enqueue(new ByteKey(KeyCodec.encodeValue(key)), null);
+            }
+        }
+        return statement.getQuery().open(session, portal.parameters());
+    }
+
+    static CompletableFuture<Void> declare(
+            Session session, StatementRegistry registry, Command.DeclareCursor command, Portal declaration) {
+        if (!command.isHoldable()) {
+            session.transaction().checkInBlock("DECLARE CURSOR");
+        }
+        CompletableFuture<RowSource> source =
+                openQuery(session, declaration.statement().compiled(), declaration);
+        // Reading later would outlive the transaction's cut, or see the transaction's later writes.
+        if (command.isHoldable()
+                || declaration.statement().compiled().getQuery().isKeyedRead(session)) {
+            source = source.thenCompose(rows -> RowSources.collectRows(session, rows))
+                    .thenApply(RowSource::of);
+        }
+        Portal cursor = new Portal(
+                declaration
+                        .statement()
+                        .withColumns(requireNonNull(command.query().columns())),
+                declaration.parameters(),
+                FormatCodes.TEXT);
+        if (command.isHoldable()) {
+            cursor.markHoldable();
+        }
+        return source.thenAccept(rows -> {
+            cursor.setCursor(new RowCursor(rows, command.query().tag()));
+            try {
+                registry.addPortal(command.name(), cursor);
+            } catch (SqlException e) {
+                cursor.close();
+                throw e;
+            }
+        });
+    }
+
+    static CompletableFuture<Void> fetch(
+            Session session, Portal cursor, SessionCommand.Fetch command, Portal destination) {
+        RowCursor rows = cursor.cursor();
+        if (rows == null
+                || (!command.isMove()
+                        && !destination
+                                .statement()
+                                .columns()
+                                .equals(cursor.statement().columns()))) {
+            throw new SqlException(
+                    SqlState.INVALID_CURSOR_STATE,
+                    "cursor \"" + command.cursorName()
+                            + "\" has not started, or has other columns than were described");
+        }
+        return rows.sendRows(
+                        session,
+                        command.rowCount(),
+                        command.isMove() ? _ -> {} : row -> destination.writeRow(session, row))
+                .thenAccept(rowCount ->
+                        CommandTags.writeCompletion(session.output(), command.isMove() ? "MOVE" : "FETCH", rowCount));
+    }
+
+    static CompletableFuture<Void> copyOut(
+            Session session, Portal portal, CopyOptions options, List<ResultColumn> columns, RowSource source) {
+        RowCursor rows = new RowCursor(source, "COPY");
+        portal.setCursor(rows);
+        CopyEncoder encoder =
+                new CopyEncoder(options, columns, session.settings().timeZone());
+        session.recordProgress();
+        encoder.writeStart(session.output());
+        return rows.sendRows(session, RowCursor.ALL_ROWS, row -> encoder.writeRow(session.output(), row))
+                .thenAccept(rowCount -> {
+                    encoder.writeEnd(session.output());
+                    CommandTags.writeCompletion(session.output(), rows.command(), rowCount);
+                });
+    }
+}

@@ -1,0 +1,78 @@
+package io.lockstep.gateway.statement;
+
+import com.google.common.collect.Lists;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement as one client has prepared it. Its parameter and result types stay fixed across schema changes. */
+public final class PreparedStatement {
+    private final ParsedStatement parsed;
+    private final @Nullable List<ResultColumn> columns;
+    private CompiledStatement compiled;
+
+    PreparedStatement(ParsedStatement parsed, CompiledStatement compiled, @Nullable List<ResultColumn> columns) {
+        this.parsed = parsed;
+        this.compiled = compiled;
+        this.columns = columns;
+    }
+
+    public List<SqlType> parameterTypes() {
+        return compiled.bound().parameterTypes();
+    }
+
+    public boolean returnsRows() {
+        return columns != null;
+    }
+
+    public List<ResultColumn> columns() {
+        return columns == null ? List.of() : columns;
+    }
+
+    /** Writes RowDescription or NoData. */
+    public void describeResult(ByteWriter out, FormatCodes formats) {
+        if (columns == null) {
+            BackendMessages.writeNoData(out);
+        } else if (compiled.bound().columns() == null) {
+            BackendMessages.writeRowDescription(out, columns, formats);
+        } else {
+            compiled.writeRowDescription(out, formats);
+        }
+    }
+
+    int textLength() {
+        return parsed.textLength();
+    }
+
+    /** Returns the last compilation, which may be outdated. */
+    CompiledStatement compiled() {
+        return compiled;
+    }
+
+    CompiledStatement recompile(Session session) {
+        CompiledStatement current = parsed.compile(session);
+        if (!current.equals(compiled)) {
+            if (!listResultTypes(current).equals(listResultTypes(compiled))
+                    || !current.bound().parameterTypes().equals(parameterTypes())) {
+                throw new SqlException(BackendMessages.CHANGED_RESULT_TYPE);
+            }
+            compiled = current;
+        }
+        return current;
+    }
+
+    private static List<SqlType> listResultTypes(CompiledStatement statement) {
+        List<ResultColumn> resultColumns = statement.bound().columns();
+        return resultColumns == null ? List.of() : Lists.transform(resultColumns, ResultColumn::type);
+    }
+
+    PreparedStatement withColumns(List<ResultColumn> cursorColumns) {
+        return new PreparedStatement(parsed, compiled, cursorColumns);
+    }
+}

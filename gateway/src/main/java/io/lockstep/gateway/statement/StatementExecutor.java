@@ -1,0 +1,250 @@
+package io.lockstep.gateway.statement;
+
+import io.lockstep.gateway.query.Explainer;
+import io.lockstep.gateway.query.PageRead;
+import io.lockstep.gateway.query.StatementContext;
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.GatewayMetrics;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.write.CopyIn;
+import io.lockstep.gateway.write.WriteOutcome;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.function.CastContext;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.SessionCommand;
+import io.lockstep.sql.type.SqlType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the portals of one session and writes their results. */
+public final class StatementExecutor {
+    private final Session session;
+    private final Transaction transaction;
+    private final StatementRegistry registry;
+    private final DeferredReplies replies;
+    private @Nullable Command previousCommand;
+
+    public StatementExecutor(Session session, StatementRegistry registry) {
+        this.session = session;
+        this.transaction = session.transaction();
+        this.registry = registry;
+        this.replies = new DeferredReplies(session);
+    }
+
+    /** Runs or continues {@code portal}. A {@code maxRowCount} of 0 means no limit. */
+    public CompletableFuture<Void> execute(Portal portal, int maxRowCount) {
+        long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? RowCursor.ALL_ROWS : maxRowCount;
+        Command command = portal.statement().compiled().command();
+        if (transaction.isFailed() && !portal.statement().compiled().isEmpty() && !endsFailedState(command)) {
+            throw new SqlException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+        if (portal.hasStarted()) {
+            return flushWrites().thenCompose(_ -> sendRows(portal, rowLimit));
+        }
+        portal.markStarted();
+        boolean joinsQueuedWrites = command instanceof Command.Write || command instanceof SessionCommand.Commit;
+        return replies.isEmpty() || joinsQueuedWrites
+                ? start(portal, rowLimit)
+                : flushWrites().thenCompose(_ -> start(portal, rowLimit));
+    }
+
+    /** Runs the queued writes, without committing them, and writes their replies. */
+    public CompletableFuture<Void> flushWrites() {
+        return replies.isEmpty() ? Futures.DONE : replies.writeAfter(transaction.flush(), false);
+    }
+
+    public CompletableFuture<Void> flushWritesIfFull() {
+        return replies.isFull() ? flushWrites() : Futures.DONE;
+    }
+
+    /** Ends a request: commits an implicit transaction, or brings a block up to date. */
+    public CompletableFuture<Void> sync() {
+        return transaction.isInBlock() ? flushWrites() : replies.writeAfter(transaction.commit(), true);
+    }
+
+    /** Runs {@code action} if a write before the current message turns out to have failed. */
+    public void addUndoAction(Runnable action) {
+        replies.addUndoAction(action);
+    }
+
+    /** Starts the statement, and again under a newer schema if its plan turns out to be stale. */
+    private CompletableFuture<Void> start(Portal portal, long rowLimit) {
+        CompiledStatement statement = portal.statement().recompile(session);
+        session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
+        if (transaction.hasUnpublishedSchema() && statement.accessesRows()) {
+            return transaction.getSchemaChanges().publishEarly().thenCompose(_ -> start(portal, rowLimit));
+        }
+        long progress = session.progress();
+        CompletableFuture<Void> outcome = dispatch(statement, portal, rowLimit);
+        if (Futures.hasSucceeded(outcome)) {
+            return outcome;
+        }
+        return outcome.exceptionallyCompose(failure -> {
+            if (!Futures.isError(failure, ShardResult.STALE_PLAN) || session.progress() != progress) {
+                return outcome;
+            }
+            portal.close();
+            return session.awaitCatalogAfter(statement.catalog().version()).thenCompose(_ -> start(portal, rowLimit));
+        });
+    }
+
+    private CompletableFuture<Void> dispatch(CompiledStatement statement, Portal portal, long rowLimit) {
+        String tag = statement.bound().tag();
+        if (!(statement.command() instanceof SessionCommand)) {
+            previousCommand = statement.command();
+        }
+        return switch (statement.command()) {
+            case Command.Query _ -> executeQuery(statement, portal, rowLimit);
+            case Command.Write _ ->
+                statement
+                        .getWrite()
+                        .execute(session, portal.parameters())
+                        .thenCompose(outcome -> finishWrite(portal, tag, outcome, rowLimit));
+            case SessionCommand.Commit _ -> commit();
+            case SessionCommand.Show show ->
+                sendResult(portal, tag, rowLimit, SessionCommands.show(session, show.name(), previousCommand));
+            case SessionCommand.Fetch fetch ->
+                Cursors.fetch(session, registry.getPortal(fetch.cursorName()), fetch, portal);
+            case SessionCommand command -> completeWithTag(tag, SessionCommands.execute(session, registry, command));
+            case Command.CopyFrom copy ->
+                CopyIn.execute(session, copy, statement.getWrite())
+                        .thenCompose(outcome -> finishWrite(portal, tag, outcome, rowLimit));
+            case Command.CopyTo copy ->
+                Cursors.openQuery(session, statement, portal)
+                        .thenCompose(rows -> Cursors.copyOut(session, portal, copy.options(), copy.columns(), rows));
+            case Command.DeclareCursor cursor ->
+                completeWithTag(tag, Cursors.declare(session, registry, cursor, portal));
+            case Command.Explain explain ->
+                sendResult(
+                        portal,
+                        tag,
+                        rowLimit,
+                        CompletableFuture.completedFuture(
+                                RowSource.of(Explainer.explain(session, explain.statement()))));
+            case Command.Execute execute -> start(bindArguments(execute, portal), RowCursor.ALL_ROWS);
+            case Command.Subscribe _ -> throw SqlException.unsupported("SUBSCRIBE");
+            case Command.Ddl ddl -> completeWithTag(tag, AdminCommands.changeSchema(session, statement.catalog(), ddl));
+            case Command.RefreshView refresh ->
+                completeWithTag(tag, AdminCommands.refreshView(session, refresh.viewId()));
+            case Command.DefineUser user ->
+                completeWithTag(tag, AdminCommands.defineUser(session, statement.catalog(), user));
+            case Command.AlterSystem setting -> completeWithTag(tag, AdminCommands.alterSystem(session, setting));
+        };
+    }
+
+    private CompletableFuture<Void> executeQuery(CompiledStatement statement, Portal portal, long rowLimit) {
+        if (statement.isEmpty()) {
+            BackendMessages.writeEmptyQueryResponse(session.output());
+            return Futures.DONE;
+        }
+        EventLoop loop = session.lane().loop();
+        GatewayMetrics.OperationMeter meter =
+                session.lane().resources().metrics().reads();
+        long startNanos = meter.start(loop);
+        PageRead pageRead = rowLimit == RowCursor.ALL_ROWS ? statement.pageRead() : null;
+        CompletableFuture<Void> outcome =
+                pageRead == null ? null : pageRead.tryExecute(session, portal.parameters(), portal.formats());
+        if (outcome == null) {
+            outcome = sendResult(
+                    portal, statement.bound().tag(), rowLimit, Cursors.openQuery(session, statement, portal));
+        }
+        if (!Futures.hasSucceeded(outcome)) {
+            return outcome.thenRun(() -> meter.finish(loop, startNanos));
+        }
+        meter.finish(loop, startNanos);
+        return outcome;
+    }
+
+    private CompletableFuture<Void> finishWrite(Portal portal, String tag, WriteOutcome outcome, long rowLimit) {
+        if (rowLimit == RowCursor.ALL_ROWS) {
+            replies.add(portal, tag, outcome);
+            return Futures.DONE;
+        }
+        return sendResult(
+                portal,
+                tag,
+                rowLimit,
+                replies.writeAfter(transaction.flush(), false)
+                        .thenApply(_ -> RowSource.of(outcome.decodeReturnedRows())));
+    }
+
+    private CompletableFuture<Void> commit() {
+        if (transaction.isFailed()) {
+            return completeWithTag("ROLLBACK", transaction.rollBack());
+        }
+        SessionCommands.warnIfOutsideBlock(session);
+        return completeWithTag("COMMIT", replies.writeAfter(transaction.commit(), false));
+    }
+
+    private CompletableFuture<Void> sendResult(
+            Portal portal, String tag, long rowLimit, CompletableFuture<RowSource> result) {
+        return result.thenCompose(rows -> {
+            portal.setCursor(new RowCursor(rows, tag));
+            return sendRows(portal, rowLimit);
+        });
+    }
+
+    private CompletableFuture<Void> sendRows(Portal portal, long rowLimit) {
+        RowCursor cursor = portal.cursor();
+        if (!portal.statement().returnsRows()) {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
+        }
+        if (cursor == null) {
+            CommandTags.writeCompletion(
+                    session.output(), portal.statement().compiled().bound().tag(), 0);
+            return Futures.DONE;
+        }
+        return cursor.sendRows(session, rowLimit, row -> portal.writeRow(session, row))
+                .thenAccept(rowCount -> {
+                    if (rowCount == rowLimit) {
+                        BackendMessages.writePortalSuspended(session.output());
+                    } else {
+                        CommandTags.writeCompletion(session.output(), cursor.command(), rowCount);
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> completeWithTag(String tag, CompletableFuture<?> outcome) {
+        return outcome.thenRun(() -> BackendMessages.writeCommandComplete(session.output(), tag));
+    }
+
+    private Portal bindArguments(Command.Execute execute, Portal caller) {
+        PreparedStatement target = registry.getStatement(execute.name());
+        List<SqlType> types = target.parameterTypes();
+        if (execute.arguments().size() != types.size()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "wrong number of parameters for prepared statement \"" + execute.name() + "\"");
+        }
+        if (target.compiled().command() instanceof Command.Execute) {
+            throw SqlException.unsupported("EXECUTE of an EXECUTE statement");
+        }
+        StatementContext context = new StatementContext(session, caller.parameters());
+        ExpressionFactory factory = new ExpressionFactory(context, (_, _) -> {});
+        Object[] arguments = new Object[types.size()];
+        Arrays.setAll(
+                arguments,
+                i -> ExpressionCompiler.compile(
+                                factory.coerce(execute.arguments().get(i), types.get(i), CastContext.ASSIGNMENT))
+                        .evaluate(new Object[0], context));
+        return new Portal(target, arguments, caller.formats());
+    }
+
+    private static boolean endsFailedState(Command command) {
+        return command instanceof SessionCommand.Commit
+                || command instanceof SessionCommand.Rollback
+                || command instanceof SessionCommand.RollbackToSavepoint;
+    }
+}

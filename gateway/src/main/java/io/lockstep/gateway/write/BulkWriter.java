@@ -1,0 +1,171 @@
+package io.lockstep.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.PartialCommits;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.shard.RowBatch;
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits a stream of rows in batches per shard. Shards are written concurrently, but each gets its batches one at a
+ * time, so the rows of one key are applied in order.
+ */
+final class BulkWriter {
+    private static final int MAX_BATCHES_IN_FLIGHT = 24;
+    private static final int MAX_QUEUED_BATCHES = 64;
+    private static final int MAX_ATTEMPT_COUNT = 100;
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+    private record Batch(int shardId, RowBatch rows) {}
+
+    private final Session session;
+    private final PreparedWrite write;
+    private final Object[] parameters;
+    private final @Nullable RowBatch[] openBatches;
+    private final List<Batch> queue = new ArrayList<>();
+    private final BitSet busyShards = new BitSet();
+    private ShardPlan plan;
+    private long catalogVersion;
+    private long committedRowCount;
+    private @Nullable SqlError error;
+    private CompletableFuture<Void> nextReply = new CompletableFuture<>();
+
+    BulkWriter(Session session, PreparedWrite write, Object[] parameters) {
+        this.session = session;
+        this.write = write;
+        this.parameters = parameters;
+        this.openBatches = new RowBatch[session.lane().cluster().metadata().shardCount()];
+        this.plan = write.shardPlan();
+        this.catalogVersion = write.catalogVersion();
+    }
+
+    long committedRowCount() {
+        return committedRowCount;
+    }
+
+    CompletableFuture<Void> addRow(byte[] shardKey, Object[] row) {
+        int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
+        RowBatch batch = openBatches[shardId];
+        if (batch == null) {
+            batch = new RowBatch();
+            openBatches[shardId] = batch;
+        }
+        batch.add(shardKey, row);
+        if (!batch.isFull()) {
+            return Futures.DONE;
+        }
+        sealBatch(shardId);
+        return awaitRepliesWhile(() -> queue.size() >= MAX_QUEUED_BATCHES);
+    }
+
+    CompletableFuture<Void> finish() {
+        IntStream.range(0, openBatches.length).forEach(this::sealBatch);
+        return awaitRepliesWhile(() -> !busyShards.isEmpty());
+    }
+
+    <T> CompletableFuture<T> abort(SqlError cause) {
+        error = PartialCommits.chooseError(error, cause);
+        return Futures.repeatWhile(() -> !busyShards.isEmpty(), () -> nextReply).thenApply(_ -> {
+            SqlError finalError = requireNonNull(error);
+            throw new SqlException(
+                    committedRowCount == 0
+                            ? finalError
+                            : PartialCommits.describe(finalError, committedRowCount + " rows"));
+        });
+    }
+
+    private CompletableFuture<Void> awaitRepliesWhile(BooleanSupplier condition) {
+        return Futures.repeatWhile(
+                () -> {
+                    if (error != null) {
+                        throw new SqlException(error);
+                    }
+                    session.cancellation().throwIfCancelled();
+                    return condition.getAsBoolean();
+                },
+                () -> nextReply);
+    }
+
+    private void sealBatch(int shardId) {
+        RowBatch batch = openBatches[shardId];
+        if (batch != null) {
+            openBatches[shardId] = null;
+            queue.add(new Batch(shardId, batch));
+            sendQueuedBatches();
+        }
+    }
+
+    private void sendQueuedBatches() {
+        Iterator<Batch> batches = queue.iterator();
+        while (error == null && batches.hasNext() && busyShards.cardinality() < MAX_BATCHES_IN_FLIGHT) {
+            Batch batch = batches.next();
+            if (!busyShards.get(batch.shardId)) {
+                batches.remove();
+                busyShards.set(batch.shardId);
+                sendBatch(batch, 1);
+            }
+        }
+    }
+
+    private void sendBatch(Batch batch, int attempt) {
+        long sentVersion = catalogVersion;
+        session.lane().shards().executeBatch(plan, parameters, batch.rows, session.createStatementOptions(), result -> {
+            session.token().addResult(result);
+            SqlError failure = result.error();
+            if (failure == null) {
+                committedRowCount += result.statements().getFirst().rowCount();
+            }
+            if (failure == null || !isRetryable(failure) || attempt == MAX_ATTEMPT_COUNT || error != null) {
+                completeBatch(batch, failure);
+                return;
+            }
+            Futures.addCallback(
+                    Futures.call(() -> result.isStalePlan() ? replan(sentVersion) : session.sleep(RETRY_DELAY_NANOS)),
+                    cause -> {
+                        if (cause == null) {
+                            sendBatch(batch, attempt + 1);
+                        } else {
+                            completeBatch(batch, Futures.toSqlError(cause));
+                        }
+                    });
+        });
+    }
+
+    private CompletableFuture<Void> replan(long staleVersion) {
+        return session.awaitCatalogAfter(staleVersion).thenAccept(catalog -> {
+            plan = write.replan(catalog);
+            catalogVersion = catalog.version();
+        });
+    }
+
+    private void completeBatch(Batch batch, @Nullable SqlError failure) {
+        if (failure != null) {
+            error = PartialCommits.chooseError(error, failure);
+        }
+        busyShards.clear(batch.shardId);
+        sendQueuedBatches();
+        CompletableFuture<Void> reply = nextReply;
+        nextReply = new CompletableFuture<>();
+        reply.complete(null);
+    }
+
+    private static boolean isRetryable(SqlError failure) {
+        return failure.sqlState().equals(SqlState.SERIALIZATION_FAILURE)
+                || failure.sqlState().equals(SqlState.INSUFFICIENT_RESOURCES);
+    }
+}

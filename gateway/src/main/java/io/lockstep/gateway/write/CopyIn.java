@@ -1,0 +1,105 @@
+package io.lockstep.gateway.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.pgwire.CopyInHandler;
+import io.lockstep.pgwire.copy.CopyDecoder;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.CopyOptions;
+import java.util.concurrent.CompletableFuture;
+
+/** One execution of {@code COPY FROM STDIN}. The connection is read only while the writer can take more rows. */
+public final class CopyIn implements CopyInHandler {
+    private static final int ROWS_PER_SLICE = 1024;
+
+    private final Session session;
+    private final CopyDecoder decoder;
+    private final RowWriter writer;
+    private final CompletableFuture<Void> input = new CompletableFuture<>();
+    private CompletableFuture<Void> pendingStep = Futures.DONE;
+    private boolean isInputFinished;
+    private int sliceRowCount;
+
+    private CopyIn(Session session, CopyDecoder decoder, RowWriter writer) {
+        this.session = session;
+        this.decoder = decoder;
+        this.writer = writer;
+    }
+
+    public static CompletableFuture<WriteOutcome> execute(
+            Session session, Command.CopyFrom command, PreparedWrite insert) {
+        String tableName = session.transaction()
+                .getCatalog()
+                .getTable(command.insert().plan().tableId())
+                .name();
+        CopyDecoder decoder = CopyDecoder.create(
+                command.options(),
+                tableName,
+                command.columns(),
+                session.settings().timeZone());
+        CopyIn copy = new CopyIn(session, decoder, new RowWriter(session, insert, new Object[0]));
+        session.cancellation().throwIfCancelled();
+        session.recordProgress();
+        CompletableFuture<Void> input = session.cancellation()
+                .addListener(
+                        copy.input,
+                        () -> copy.onCopyFail(new SqlException(
+                                requireNonNull(session.cancellation().reason()))));
+        session.connection()
+                .startCopyIn(
+                        command.options().format() == CopyOptions.Format.BINARY,
+                        command.columns().size(),
+                        copy);
+        return input.thenCompose(_ -> copy.writer.finish()).exceptionallyCompose(copy.writer::abort);
+    }
+
+    @Override
+    public void onCopyData(byte[] bytes, int offset, int length) {
+        decoder.append(bytes, offset, length);
+        writeDecodedRows();
+    }
+
+    @Override
+    public void onCopyDone() {
+        isInputFinished = true;
+        decoder.finishInput();
+        writeDecodedRows();
+    }
+
+    @Override
+    public void onCopyFail(Throwable failure) {
+        session.connection().stopCopyIn();
+        // Otherwise this is a cancellation, which the pending step reports once its outcome is known.
+        if (pendingStep.isDone()) {
+            input.completeExceptionally(failure);
+        }
+    }
+
+    /** Writes rows until the decoder has none left, or pauses the input until a step that has to wait completes. */
+    private void writeDecodedRows() {
+        session.cancellation().throwIfCancelled();
+        for (Object[] row = decoder.readRow(); row != null; row = decoder.readRow()) {
+            pendingStep = writer.addRow(row);
+            if (++sliceRowCount % ROWS_PER_SLICE == 0) {
+                pendingStep = pendingStep.thenCompose(_ -> session.yieldLoop());
+            }
+            if (!Futures.hasSucceeded(pendingStep)) {
+                session.connection().setCopyPaused(true);
+                Futures.addCallback(pendingStep.thenRun(this::writeDecodedRows), failure -> {
+                    if (failure != null) {
+                        onCopyFail(failure);
+                    }
+                });
+                return;
+            }
+        }
+        if (isInputFinished) {
+            input.complete(null);
+        } else {
+            session.connection().setCopyPaused(false);
+        }
+    }
+}
