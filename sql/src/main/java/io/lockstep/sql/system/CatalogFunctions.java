@@ -34,7 +34,7 @@ final class CatalogFunctions {
     private static final String FUNCTIONS_OF_ABSENT_OBJECTS = """
             obj_description shobj_description col_description pg_get_triggerdef pg_get_ruledef pg_get_partkeydef
             pg_get_statisticsobjdef_columns pg_get_function_result pg_get_function_arguments pg_tablespace_location
-            pg_get_function_identity_arguments pg_partition_ancestors
+            pg_get_function_identity_arguments
             """;
 
     private static final long UTF8_ENCODING_ID = 6;
