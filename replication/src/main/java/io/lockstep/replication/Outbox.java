@@ -21,6 +21,7 @@ final class Outbox {
     private static final class PendingBatch {
         final List<RaftMessage> messages = new ArrayList<>();
         long payloadBytes;
+        boolean urgent;
     }
 
     Outbox(Endpoint endpoint) {
@@ -30,6 +31,7 @@ final class Outbox {
     void add(int nodeId, RaftMessage message) {
         PendingBatch batch = batches.computeIfAbsent(nodeId, _ -> new PendingBatch());
         batch.messages.add(message);
+        batch.urgent |= !(message instanceof Append append) || append.entries().isEmpty();
         batch.payloadBytes += switch (message) {
             case Append append -> sumPayloadBytes(append.entries());
             case CopyResponse response -> sumPayloadBytes(response.entries());
@@ -42,7 +44,18 @@ final class Outbox {
         }
     }
 
-    void flush() {
+    /** Sends the batches that hold more than new entries: acknowledgements, heartbeats, votes or snapshots. */
+    void flushUrgent() {
+        for (var iterator = batches.int2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
+            Int2ObjectMap.Entry<PendingBatch> entry = iterator.next();
+            if (entry.getValue().urgent) {
+                sendBatch(entry.getIntKey(), entry.getValue());
+                iterator.remove();
+            }
+        }
+    }
+
+    void flushAll() {
         batches.forEach(this::sendBatch);
         batches.clear();
     }

@@ -37,7 +37,9 @@ public final class RaftHost implements ReplicationHost {
     private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
     private final Queue<HostedGroup> changedGroups = new ArrayDeque<>();
     private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
+    private final FlushPacer pacer = new FlushPacer();
     private boolean passScheduled;
+    private boolean flushTimerSet;
     private volatile boolean caughtUp = true;
 
     private RaftHost(NodeRuntime runtime, long endpointId, ReplicationOptions options, WriteAheadLog wal) {
@@ -60,6 +62,7 @@ public final class RaftHost implements ReplicationHost {
                     options.lostNodeIds());
         }
         RaftHost host = new RaftHost(runtime, endpointId, options, WriteAheadLog.open(runtime, options));
+        host.wal.setIdleListener(host::schedulePass);
         host.loop.execute(host::tick);
         return host;
     }
@@ -147,6 +150,7 @@ public final class RaftHost implements ReplicationHost {
         List.copyOf(groups.values()).forEach(HostedGroup::tick);
         caughtUp = groups.values().stream().allMatch(HostedGroup::isCaughtUp);
         wal.tick();
+        pacer.tick(wal.appendedEntryCount());
         schedulePass();
         loop.schedule(RaftTiming.TICK_NANOS, this::tick);
     }
@@ -162,12 +166,31 @@ public final class RaftHost implements ReplicationHost {
         for (int remaining = changedGroups.size(); remaining > 0; remaining--) {
             changedGroups.remove().processChanges();
         }
-        outbox.flush();
-        wal.flush();
+        flushOutput();
         if (changedGroups.isEmpty()) {
             passScheduled = false;
         } else {
             loop.execute(this::runPass);
+        }
+    }
+
+    private void flushOutput() {
+        long nowNanos = loop.nowNanos();
+        long delayNanos = pacer.computeDelayNanos(nowNanos);
+        if (delayNanos == 0) {
+            outbox.flushAll();
+            if (wal.flush()) {
+                pacer.recordFlush(nowNanos);
+            }
+            return;
+        }
+        outbox.flushUrgent();
+        if (!flushTimerSet) {
+            flushTimerSet = true;
+            loop.schedule(delayNanos, () -> {
+                flushTimerSet = false;
+                schedulePass();
+            });
         }
     }
 }

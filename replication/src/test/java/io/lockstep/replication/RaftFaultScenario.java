@@ -3,19 +3,12 @@ package io.lockstep.replication;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.simulation.NetworkConditions;
-import io.lockstep.simulation.SimulatedDisk;
-import io.lockstep.simulation.SimulatedNode;
-import io.lockstep.simulation.SimulatedNode.StorageImage;
+import io.lockstep.simulation.FaultInjector;
 import io.lockstep.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -29,10 +22,8 @@ final class RaftFaultScenario {
     private final RandomGenerator random;
     private final List<Integer> nodeIds;
     private final List<List<Integer>> targetVoters;
-    private final Map<Integer, List<StorageImage>> images = new HashMap<>();
-    private final Set<Integer> lostNodeIds = new TreeSet<>();
+    private final FaultInjector faults;
     private final boolean changesMembership;
-    private final int maxLostNodeCount;
     private final double faultProbability;
 
     RaftFaultScenario(long seed) {
@@ -41,35 +32,30 @@ final class RaftFaultScenario {
         simulation = cluster.simulation;
         random = simulation.random();
         changesMembership = random.nextBoolean();
-        maxLostNodeCount = changesMembership ? 1 : voterCount / 2;
+        int maxLostNodeCount = changesMembership ? 1 : voterCount / 2;
         faultProbability = random.nextDouble(0.01, 0.15);
         nodeIds = IntStream.range(0, changesMembership ? 5 + SPARE_NODE_COUNT : voterCount)
                 .boxed()
                 .toList();
         targetVoters = new ArrayList<>(cluster.knownVoters);
-        for (int nodeId : nodeIds) {
-            images.put(nodeId, new ArrayList<>(List.of(StorageImage.EMPTY)));
-            simulation.node(nodeId).setHaltHandler(cause -> {
-                if (!(cause instanceof SimulatedDisk.InjectedIoException)) {
-                    throw new AssertionError("node " + nodeId + " halted", cause);
-                }
-            });
-        }
+        faults = new FaultInjector(simulation, nodeIds, maxLostNodeCount, cluster::startHost, this::isCaughtUp);
     }
 
     List<GroupHistory> run() {
         for (int step = 0; step < STEP_COUNT; step++) {
             if (step == 0 || simulation.drawBoolean(0.01)) {
-                healAllFaults();
+                faults.healAllFaults();
             } else if (simulation.drawBoolean(faultProbability)) {
-                injectFault(simulation.node(simulation.drawElement(nodeIds)));
+                faults.injectFault();
+            } else if (simulation.drawBoolean(0.01)) {
+                changeTargetVoters(random.nextInt(targetVoters.size()));
             }
             reconcilePlacement();
             issueRequests(random.nextInt(8) == 0 ? 1 : 0);
             // Some steps are shorter than an fsync, so that faults interrupt work in progress.
             simulation.runFor(Duration.ofNanos(random.nextLong(random.nextBoolean() ? 1_000_000 : 100_000_000)));
         }
-        healAllFaults();
+        faults.healAllFaults();
         checkLiveness();
         return cluster.histories;
     }
@@ -127,43 +113,11 @@ final class RaftFaultScenario {
                 }
             }
         }
-        lostNodeIds.removeIf(nodeId ->
-                simulation.node(nodeId).isRunning() && cluster.getHost(nodeId).isCaughtUp());
     }
 
-    private void injectFault(SimulatedNode node) {
-        switch (random.nextInt(16)) {
-            case 0 -> node.crash();
-            case 1 -> restartAfter(node, node::kill);
-            case 2, 3 -> restartAfter(node, node::crash);
-            case 4, 5 ->
-                loseStorage(node, () -> node.restoreStorage(simulation.drawElement(images.get(node.nodeId()))));
-            case 6 -> loseStorage(node, () -> node.disk().corruptRandomByte("wal"));
-            case 7 -> loseStorage(node, () -> node.stateStores().delete("state"));
-            case 8 -> nodeIds.stream().map(simulation::node).forEach(each -> restartAfter(each, each::crash));
-            case 9 -> simulation.network().partition(List.of(node.nodeId()), nodeIds);
-            case 10 -> simulation.network().blockLink(node.nodeId(), simulation.drawElement(nodeIds));
-            case 11 -> simulation.network().setConditions(NetworkConditions.drawFaulty(random));
-            case 12 -> node.pauseFor(Duration.ofMillis(random.nextInt(3000)));
-            case 13 -> node.injectDiskFault();
-            default -> changeTargetVoters(random.nextInt(targetVoters.size()));
-        }
-        images.get(node.nodeId()).add(node.captureStorage());
-    }
-
-    private void restartAfter(SimulatedNode node, Runnable fault) {
-        fault.run();
-        node.disk().setFull(false);
-        node.disk().setFailNextSync(false);
-        cluster.startHost(node.nodeId());
-    }
-
-    private void loseStorage(SimulatedNode node, Runnable damage) {
-        if (lostNodeIds.contains(node.nodeId()) || lostNodeIds.size() < maxLostNodeCount) {
-            lostNodeIds.add(node.nodeId());
-            node.crash();
-            restartAfter(node, damage);
-        }
+    private boolean isCaughtUp(int nodeId) {
+        reconcilePlacement();
+        return cluster.getHost(nodeId).isCaughtUp();
     }
 
     private void changeTargetVoters(int groupId) {
@@ -173,17 +127,6 @@ final class RaftFaultScenario {
             List<Integer> shuffled = new ArrayList<>(nodeIds);
             Collections.shuffle(shuffled, random);
             targetVoters.set(groupId, shuffled.subList(0, random.nextInt(3, 6)));
-        }
-    }
-
-    private void healAllFaults() {
-        simulation.network().heal();
-        simulation.network().setConditions(NetworkConditions.HEALTHY);
-        for (int nodeId : nodeIds) {
-            simulation.node(nodeId).clearDiskFaults();
-            if (!simulation.node(nodeId).isRunning()) {
-                cluster.startHost(nodeId);
-            }
         }
     }
 

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -22,11 +24,13 @@ final class FrameWriter {
     private final EventLoop loop;
     private final SegmentFiles files;
     private final int segmentBytes;
+    private final Timer syncTimer;
     private final NavigableMap<Integer, Integer> segmentSizes;
     private ByteWriter openFrame = new ByteWriter();
     private ByteWriter spareBuffer = new ByteWriter();
     private List<Listener> listeners = new ArrayList<>();
     private long openFrameLocation;
+    private Runnable idleListener = this::flush;
     private long sequence;
     private boolean writing;
 
@@ -43,6 +47,7 @@ final class FrameWriter {
         this.loop = runtime.loop(0);
         this.files = files;
         this.segmentBytes = segmentBytes;
+        this.syncTimer = runtime.metrics().timer("lockstep.wal.sync");
         this.segmentSizes = replayed.segmentSizes();
         this.sequence = replayed.lastSequence();
         if (segmentSizes.isEmpty()) {
@@ -64,14 +69,22 @@ final class FrameWriter {
         return segmentSizes;
     }
 
+    void setIdleListener(Runnable listener) {
+        idleListener = listener;
+    }
+
+    long sumSegmentBytes() {
+        return segmentSizes.values().stream().mapToLong(Integer::longValue).sum();
+    }
+
     void addListener(Listener listener) {
         listeners.add(listener);
     }
 
     /** Starts to write the open frame, unless it is empty or the previous one is still being written. */
-    void flush() {
+    boolean flush() {
         if (writing || (openFrame.size() == WalFormat.FRAME_HEADER_BYTES && listeners.isEmpty())) {
-            return;
+            return false;
         }
         writing = true;
         ByteWriter frame = openFrame;
@@ -83,6 +96,7 @@ final class FrameWriter {
         beginFrame();
         frameListeners.forEach(Listener::onFrameSealed);
         writeFrame(frame, location, frameListeners);
+        return true;
     }
 
     private void beginFrame() {
@@ -102,7 +116,7 @@ final class FrameWriter {
                         writing = false;
                         spareBuffer = frame.size() > MAX_REUSED_BUFFER_BYTES ? new ByteWriter() : frame;
                         frameListeners.forEach(Listener::onFrameDurable);
-                        loop.executeAfterEvents(this::flush);
+                        idleListener.run();
                     } else {
                         loop.schedule(WRITE_RETRY_NANOS, () -> writeFrame(frame, location, frameListeners));
                     }
@@ -119,7 +133,9 @@ final class FrameWriter {
             LOG.error("Cannot write {} bytes to the log; retrying: {}", frame.size(), e.toString());
             return false;
         }
+        long startNanos = loop.nowNanos();
         files.openSegment(WalFormat.getSegmentId(location)).sync();
+        syncTimer.record(Duration.ofNanos(loop.nowNanos() - startNanos));
         return true;
     }
 }

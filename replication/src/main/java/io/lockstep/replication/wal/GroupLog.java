@@ -115,6 +115,7 @@ public final class GroupLog implements RaftLog {
         entryIndex.add(
                 entry, writer.openFrameLocation() + offset, writer.openFrame().size() - offset);
         cache.add(entry);
+        wal.countAppendedEntry();
         durability.followOpenFrame();
     }
 

@@ -29,7 +29,7 @@ final class SegmentCollector {
 
     void collectOldestSegment(boolean diskAlmostFull) {
         NavigableMap<Integer, Integer> sizes = writer.segmentSizes();
-        long totalBytes = sizes.values().stream().mapToLong(Integer::longValue).sum();
+        long totalBytes = writer.sumSegmentBytes();
         boolean overLimit = diskAlmostFull || totalBytes > options.maxRetainedBytes();
         if (deleting || sizes.size() == 1 || (!overLimit && totalBytes <= options.minRetainedBytes())) {
             return;

@@ -27,7 +27,9 @@ public final class WriteAheadLog {
     private final SegmentCollector collector;
     private final long damageId;
     private long cachedBytes;
+    private long appendedEntryCount;
     private long tickCount;
+    private volatile long sizeBytes;
     private boolean diskAlmostFull;
 
     private WriteAheadLog(NodeRuntime runtime, ReplicationOptions options) throws IOException {
@@ -43,6 +45,7 @@ public final class WriteAheadLog {
         }
         this.writer = new FrameWriter(runtime, files, options.segmentBytes(), replayed);
         this.collector = new SegmentCollector(runtime, options, files, writer, groups.values());
+        runtime.metrics().gauge("lockstep.wal.size.bytes", this, wal -> (double) wal.sizeBytes);
     }
 
     /** Replays the log, which blocks. */
@@ -75,13 +78,22 @@ public final class WriteAheadLog {
         return !diskAlmostFull && writer.openFrame().size() < MAX_UNWRITTEN_BYTES_FOR_CLIENTS;
     }
 
-    /** Starts to make all earlier changes durable. */
-    public void flush() {
-        writer.flush();
+    public long appendedEntryCount() {
+        return appendedEntryCount;
+    }
+
+    /** Sets what runs, instead of an immediate {@link #flush}, when a write has ended. */
+    public void setIdleListener(Runnable listener) {
+        writer.setIdleListener(listener);
+    }
+
+    /** Starts to make all earlier changes durable. Returns false if there are none or a write is in progress. */
+    public boolean flush() {
         if (cachedBytes > options.cacheBytes()) {
             long exemptBytes = options.cacheBytes() / 2 / groups.size();
             groups.values().forEach(group -> group.shrinkCache(exemptBytes));
         }
+        return writer.flush();
     }
 
     public void tick() {
@@ -93,6 +105,7 @@ public final class WriteAheadLog {
                             runtime::halt);
         }
         collector.collectOldestSegment(diskAlmostFull);
+        sizeBytes = writer.sumSegmentBytes();
     }
 
     NodeRuntime runtime() {
@@ -113,6 +126,10 @@ public final class WriteAheadLog {
 
     boolean acceptsEntries() {
         return writer.openFrame().size() < MAX_UNWRITTEN_BYTES;
+    }
+
+    void countAppendedEntry() {
+        appendedEntryCount++;
     }
 
     void addCachedBytes(long byteCount) {

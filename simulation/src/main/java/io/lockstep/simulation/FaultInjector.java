@@ -1,0 +1,162 @@
+package io.lockstep.simulation;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Throwables;
+import io.lockstep.simulation.SimulatedNode.StorageImage;
+import io.lockstep.storage.StateStoreFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Draws faults within the fault model. A node whose storage was rolled back, emptied or corrupted counts as lost until
+ * it has caught up, and the number of lost nodes is limited. All other faults are unlimited.
+ */
+public final class FaultInjector {
+    private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+    private static final int MAX_PAUSE_MILLIS = 3000;
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final List<Integer> nodeIds;
+    private final int maxLostNodeCount;
+    private final IntConsumer startNode;
+    private final IntPredicate isCaughtUp;
+    private final List<Fault> enabledFaults;
+    private final Map<Integer, List<StorageImage>> images = new HashMap<>();
+    private final Set<Integer> lostNodeIds = new TreeSet<>();
+
+    private enum Fault {
+        STOP,
+        KILL_AND_RESTART,
+        CRASH_AND_RESTART,
+        POWER_LOSS_OF_ALL_NODES,
+        OLD_DISK,
+        EMPTY_DISK,
+        CORRUPT_LOG,
+        LOST_STATE_STORE,
+        DISK_FAULT,
+        ISOLATION,
+        ONE_WAY_PARTITION,
+        FAULTY_NETWORK,
+        PAUSE,
+        LOOP_STALL,
+        CLOCK_JUMP
+    }
+
+    public FaultInjector(
+            Simulation simulation,
+            List<Integer> nodeIds,
+            int maxLostNodeCount,
+            IntConsumer startNode,
+            IntPredicate isCaughtUp) {
+        this.simulation = simulation;
+        this.random = simulation.random();
+        this.nodeIds = nodeIds;
+        this.maxLostNodeCount = maxLostNodeCount;
+        this.startNode = startNode;
+        this.isCaughtUp = isCaughtUp;
+        // Each seed uses a subset, because a power loss of all nodes erases the states that milder faults lead to.
+        List<Fault> faults = Arrays.asList(Fault.values());
+        Collections.shuffle(faults, random);
+        this.enabledFaults = faults.subList(0, random.nextInt(2, faults.size() + 1));
+        for (int nodeId : nodeIds) {
+            simulation.node(nodeId).setHaltHandler(cause -> {
+                if (!(Throwables.getRootCause(cause) instanceof SimulatedDisk.InjectedIoException)) {
+                    throw new AssertionError("node " + nodeId + " halted", cause);
+                }
+            });
+        }
+    }
+
+    public void injectFault() {
+        lostNodeIds.removeIf(nodeId -> simulation.node(nodeId).isRunning() && isCaughtUp.test(nodeId));
+        SimulatedNode node = simulation.node(simulation.drawElement(nodeIds));
+        List<StorageImage> nodeImages = images.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>());
+        captureImages(node);
+        Fault fault = simulation.drawElement(enabledFaults);
+        LOG.info("At {} ms: {} on node {}", NANOSECONDS.toMillis(simulation.nowNanos()), fault, node.nodeId());
+        switch (fault) {
+            case STOP -> node.crash();
+            case KILL_AND_RESTART -> restartAfter(node, node::kill);
+            case CRASH_AND_RESTART -> restartAfter(node, node::crash);
+            case POWER_LOSS_OF_ALL_NODES ->
+                nodeIds.stream().map(simulation::node).forEach(each -> restartAfter(each, each::crash));
+            case OLD_DISK -> loseStorage(node, () -> node.restoreStorage(simulation.drawElement(nodeImages)));
+            case EMPTY_DISK -> loseStorage(node, () -> node.restoreStorage(StorageImage.EMPTY));
+            case CORRUPT_LOG -> loseStorage(node, () -> node.disk().corruptRandomByte("wal"));
+            case LOST_STATE_STORE -> loseStorage(node, () -> deleteRandomStores(node.stateStores()));
+            case DISK_FAULT -> node.injectDiskFault();
+            case ISOLATION -> simulation.network().partition(List.of(node.nodeId()), nodeIds);
+            case ONE_WAY_PARTITION -> simulation.network().blockLink(node.nodeId(), simulation.drawElement(nodeIds));
+            case FAULTY_NETWORK -> simulation.network().setConditions(NetworkConditions.drawFaulty(random));
+            case PAUSE -> node.pauseFor(drawPause());
+            case LOOP_STALL -> stallRandomLoop(node);
+            case CLOCK_JUMP -> node.shiftWallClock(Duration.ofSeconds(random.nextInt(-7200, 7200)));
+        }
+    }
+
+    /** Restores the network and the disks and starts every stopped node. Pauses end by themselves. */
+    public void healAllFaults() {
+        LOG.info("At {} ms: healing", NANOSECONDS.toMillis(simulation.nowNanos()));
+        simulation.network().heal();
+        simulation.network().setConditions(NetworkConditions.HEALTHY);
+        for (int nodeId : nodeIds) {
+            simulation.node(nodeId).clearDiskFaults();
+            if (!simulation.node(nodeId).isRunning()) {
+                startNode.accept(nodeId);
+            }
+        }
+    }
+
+    private void captureImages(SimulatedNode target) {
+        for (SimulatedNode node : List.of(target, simulation.node(simulation.drawElement(nodeIds)))) {
+            images.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>()).add(node.captureStorage());
+        }
+    }
+
+    private void restartAfter(SimulatedNode node, Runnable fault) {
+        fault.run();
+        node.clearDiskFaults();
+        startNode.accept(node.nodeId());
+    }
+
+    private void loseStorage(SimulatedNode node, Runnable damage) {
+        if (lostNodeIds.contains(node.nodeId()) || lostNodeIds.size() < maxLostNodeCount) {
+            lostNodeIds.add(node.nodeId());
+            node.crash();
+            restartAfter(node, damage);
+        } else {
+            LOG.info("Skipped, because nodes {} are still lost", lostNodeIds);
+        }
+    }
+
+    private void deleteRandomStores(StateStoreFactory stores) {
+        stores.listNames().stream().filter(_ -> random.nextBoolean()).forEach(stores::delete);
+    }
+
+    private void stallRandomLoop(SimulatedNode node) {
+        if (node.isRunning()) {
+            SimulatedLoop loop =
+                    node.process().loop(random.nextInt(node.process().loopCount()));
+            loop.pause();
+            simulation.schedule(drawPause().toNanos(), loop::resume);
+        }
+    }
+
+    private Duration drawPause() {
+        return Duration.ofMillis(random.nextInt(MAX_PAUSE_MILLIS));
+    }
+}
