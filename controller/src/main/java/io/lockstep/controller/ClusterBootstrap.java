@@ -11,6 +11,15 @@ import java.util.List;
  * @param initialNodeCount how many nodes must register before shards are first placed
  * @param settings used only when the cluster is created
  * @param catalog used only when the cluster is created; it holds the first user
+ * @param acceptDataLoss whether an operator has declared that committed log entries may be lost
  */
 public record ClusterBootstrap(
-        List<Integer> seedIds, int initialNodeCount, ClusterSettings settings, Catalog catalog) {}
+        List<Integer> seedIds,
+        int initialNodeCount,
+        ClusterSettings settings,
+        Catalog catalog,
+        boolean acceptDataLoss) {
+    public ClusterBootstrap(List<Integer> seedIds, int initialNodeCount, ClusterSettings settings, Catalog catalog) {
+        this(seedIds, initialNodeCount, settings, catalog, false);
+    }
+}

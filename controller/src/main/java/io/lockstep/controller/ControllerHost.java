@@ -46,6 +46,7 @@ public final class ControllerHost {
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
         this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap);
         this.member = new ClusterMember(runtime, replication, descriptor, bootstrap.seedIds(), identity, () -> {
+            replica.onNodeJoined();
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
             ClusterMetrics.register(runtime.metrics(), clusterView());

@@ -10,6 +10,7 @@ import io.lockstep.controller.state.CheckpointStore;
 import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerSnapshot;
 import io.lockstep.controller.state.ControllerState;
+import io.lockstep.controller.state.HistoryRestart;
 import io.lockstep.controller.state.SnapshotTransfer;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.GroupPlacement;
@@ -39,6 +40,8 @@ final class ControllerReplica implements StateMachine {
     private final CheckpointStore checkpoints;
     private LogPosition appliedPosition = LogPosition.ZERO;
     private boolean checkpointScheduled;
+    private boolean leading;
+    private boolean historyRestartPending;
     private @Nullable ControllerState state;
     private @Nullable ReplicatedGroup group;
     private @Nullable ClusterCreator creator;
@@ -50,6 +53,7 @@ final class ControllerReplica implements StateMachine {
         this.replication = replication;
         this.rpc = rpc;
         this.bootstrap = bootstrap;
+        this.historyRestartPending = bootstrap.acceptDataLoss();
         this.checkpoints = new CheckpointStore(runtime.disk(), rpc.endpoint().loop());
         ControllerSnapshot snapshot = checkpoints.load();
         if (snapshot != null) {
@@ -70,6 +74,11 @@ final class ControllerReplica implements StateMachine {
             group = null;
         }
         restore(LogPosition.ZERO, null);
+    }
+
+    /** A leader admits nodes only after its own restart of the history, so no other leader must repeat it. */
+    void onNodeJoined() {
+        historyRestartPending = false;
     }
 
     /** Returns false, without responding, if this replica does not lead. */
@@ -95,11 +104,10 @@ final class ControllerReplica implements StateMachine {
         switch (ControllerEntry.CODEC.decode(entry.payload())) {
             case ControllerEntry.CreateCluster(ClusterMetadata metadata) -> {
                 checkState(state == null, "entry %s creates the cluster a second time", appliedPosition);
-                state = new ControllerState(metadata);
-                if (creator != null) {
-                    onLeadershipGained(entry.term());
-                }
+                replaceState(new ControllerState(metadata, List.of()));
             }
+            case ControllerEntry.RestartHistory restart ->
+                replaceState(new ControllerState(restart.metadata(), restart.records()));
             case ControllerEntry.Update update -> {
                 requireNonNull(state).apply(update);
                 if (leader != null) {
@@ -113,8 +121,16 @@ final class ControllerReplica implements StateMachine {
     public void onLeadershipGained(long term) {
         ReplicatedGroup ledGroup = requireNonNull(group);
         Consumer<ControllerEntry> log = entry -> ledGroup.propose(ControllerEntry.CODEC.encode(entry));
-        creator = state == null ? new ClusterCreator(rpc.endpoint(), bootstrap, log) : null;
-        leader = state == null ? null : new ControllerLeader(rpc, state, log);
+        leading = true;
+        creator = null;
+        if (state == null) {
+            creator = new ClusterCreator(rpc.endpoint(), bootstrap, log);
+        } else if (historyRestartPending) {
+            log.accept(
+                    HistoryRestart.createEntry(state, rpc.endpoint().address().nodeId()));
+        } else {
+            leader = new ControllerLeader(rpc, state, log);
+        }
     }
 
     @Override
@@ -122,6 +138,7 @@ final class ControllerReplica implements StateMachine {
         if (leader != null) {
             leader.close();
         }
+        leading = false;
         leader = null;
         creator = null;
     }
@@ -143,6 +160,14 @@ final class ControllerReplica implements StateMachine {
                 checkpoints.save(snapshot, onDurable);
             }
         });
+    }
+
+    private void replaceState(ControllerState newState) {
+        state = newState;
+        if (leading) {
+            historyRestartPending = false;
+            onLeadershipGained(appliedPosition.term());
+        }
     }
 
     private void restore(LogPosition position, @Nullable ControllerSnapshot snapshot) {

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 final class ControllerCluster {
     static final List<Role> ALL_ROLES = List.of(Role.values());
     static final ClusterSettings SETTINGS = new ClusterSettings(12, 3, 1, ClusterSettings.AUTOMATIC, 1, 2, 20);
+    private static final ReplicationOptions REPLICATION_OPTIONS = ReplicationOptions.forMemoryBudget(1 << 20);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     record Member(ControllerHost host, ControllerClient client, FakeShards shards) {
@@ -98,15 +99,29 @@ final class ControllerCluster {
     }
 
     void startNode(int nodeId) {
+        startNode(nodeId, bootstrap, REPLICATION_OPTIONS);
+    }
+
+    void startNodeAcceptingLossOf(int nodeId, List<Integer> lostNodeIds) {
+        startNode(
+                nodeId,
+                new ClusterBootstrap(
+                        bootstrap.seedIds(),
+                        bootstrap.initialNodeCount(),
+                        bootstrap.settings(),
+                        bootstrap.catalog(),
+                        true),
+                REPLICATION_OPTIONS.withUnsafeAcceptDataLoss(lostNodeIds));
+    }
+
+    private void startNode(int nodeId, ClusterBootstrap nodeBootstrap, ReplicationOptions options) {
         NodeRuntime runtime = simulation.node(nodeId).start(1);
         String address = "host" + nodeId + ":1";
         NodeDescriptor descriptor =
                 new NodeDescriptor(nodeId, rolesByNodeId.apply(nodeId), "zone" + nodeId % 3, address, address, address);
-        ReplicationHost replication = RaftHost.open(
-                runtime,
-                Service.REPLICATION.addressOn(nodeId).endpointId(),
-                ReplicationOptions.forMemoryBudget(1 << 20));
-        ControllerHost.start(runtime, replication, bootstrap, descriptor, host -> {
+        ReplicationHost replication =
+                RaftHost.open(runtime, Service.REPLICATION.addressOn(nodeId).endpointId(), options);
+        ControllerHost.start(runtime, replication, nodeBootstrap, descriptor, host -> {
             ClusterView view = host.clusterView();
             host.statusReporter().addProgressSource(() -> listProgress(nodeId, view));
             view.addCutListener(runtime.loop(0), () -> checkCut(view));

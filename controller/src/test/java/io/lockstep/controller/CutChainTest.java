@@ -7,6 +7,7 @@ import io.lockstep.controller.ControllerCluster.Result;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.SimulatedNode;
@@ -21,6 +22,7 @@ import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,26 @@ class CutChainTest {
         IntStream.range(0, 12).forEach(shardId -> cluster.awaitCovered(shardId, cluster.write(shardId)));
         assertThat(ranges.stream().map(cluster::awaitValue).sorted().toList())
                 .isEqualTo(LongStream.range(0, ranges.size()).boxed().toList());
+    }
+
+    @Test
+    void forcedRecoveryFromAnOldDiskNeverReusesACutNumberOrDataflow() {
+        ControllerCluster cluster = new ControllerCluster(6, 3);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.crashNode(0);
+        cluster.awaitStable();
+        IntStream.range(0, 50).forEach(_ -> cluster.awaitCovered(0, cluster.write(0)));
+        Cut lostCut = cluster.getLatestCut();
+        Set<Long> oldDataflowIds = cluster.getMetadata().dataflows().keySet();
+        List.of(1, 2).forEach(cluster::crashNode);
+
+        cluster.startNodeAcceptingLossOf(0, List.of(1, 2));
+        cluster.runUntil(() -> !cluster.members.isEmpty()
+                && !cluster.listDataflows(Dataflow.State.ACTIVE).isEmpty());
+        assertThat(cluster.getMetadata().dataflows().keySet()).doesNotContainAnyElementsOf(oldDataflowIds);
+        assertThat(cluster.getLatestCut().number()).isGreaterThan(lostCut.number());
+        assertThat(cluster.getLatestCut().index(0)).isBetween(1L, lostCut.index(0) - 1);
     }
 
     private static Result<Long> startFreshCut(ControllerCluster cluster) {

@@ -84,6 +84,9 @@ final class CommandExecutor {
                 draft.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
             case ControllerCommand.ReleaseSession(long sessionId) ->
                 sessions.release(sessions.identifySession(nodeId, sessionId)::equals);
+            case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId) ->
+                sessions.closeChangeFeed(
+                        new LedgerRecord.ChangeFeed(dataflowId, sessions.identifySession(nodeId, sessionId)));
             case ControllerCommand.RecordAudit(AuditRecord audit) -> {
                 draft.put(new LedgerRecord.Audit(audit));
                 draft.ledger().listExcess(LedgerRecord.Audit.class, MAX_AUDITS).forEach(draft::remove);

@@ -55,6 +55,13 @@ final class SessionResources {
         return dataflowId;
     }
 
+    void closeChangeFeed(ChangeFeed feed) {
+        if (feed.equals(draft.ledger().find(ChangeFeed.class, feed.key()))) {
+            draft.remove(feed);
+            draft.metadata().removeDataflow(feed.key());
+        }
+    }
+
     void release(Predicate<Session> isReleased) {
         for (AdvisoryLock lock : draft.ledger().list(AdvisoryLock.class)) {
             if (isReleased.test(lock.owner())) {
@@ -63,8 +70,7 @@ final class SessionResources {
         }
         for (ChangeFeed feed : draft.ledger().list(ChangeFeed.class)) {
             if (isReleased.test(feed.owner())) {
-                draft.remove(feed);
-                draft.metadata().removeDataflow(feed.key());
+                closeChangeFeed(feed);
             }
         }
     }

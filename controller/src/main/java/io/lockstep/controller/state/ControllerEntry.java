@@ -19,4 +19,7 @@ public sealed interface ControllerEntry {
      */
     record Update(@Nullable MetadataDelta delta, List<Ledger.Change> ledgerChanges, byte[] cuts)
             implements ControllerEntry {}
+
+    /** Replaces the whole state; see {@link HistoryRestart}. The chain restarts at {@code metadata.retainedCut()}. */
+    record RestartHistory(ClusterMetadata metadata, List<LedgerRecord> records) implements ControllerEntry {}
 }

@@ -18,9 +18,9 @@ public final class ControllerState {
         cuts = new CutChain(snapshot.cutBlocks());
     }
 
-    public ControllerState(ClusterMetadata initialMetadata) {
+    public ControllerState(ClusterMetadata initialMetadata, List<LedgerRecord> records) {
         metadata = initialMetadata;
-        ledger = new Ledger(List.of());
+        ledger = new Ledger(records);
         cuts = new CutChain(List.of(ControllerMessage.Cuts.encode(List.of(metadata.retainedCut()))));
     }
 

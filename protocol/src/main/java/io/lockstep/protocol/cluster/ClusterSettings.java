@@ -11,6 +11,7 @@ import java.util.Map;
  * @param shardCount fixed for the life of the cluster
  * @param viewReplicas replicas of each view partition, or {@link #AUTOMATIC} to use all view nodes
  * @param cutIntervalMillis the interval between cuts under load, or {@link #AUTOMATIC} to derive it from the node count
+ * @param historyRetentionSeconds how long cuts stay available to scans and to resumed change feeds
  */
 public record ClusterSettings(
         int shardCount,
@@ -20,9 +21,12 @@ public record ClusterSettings(
         int projectorPartitions,
         int projectorReplicas,
         int deadNodeTimeoutSeconds,
-        int cutIntervalMillis) {
+        int cutIntervalMillis,
+        int historyRetentionSeconds) {
     public static final int AUTOMATIC = 0;
     public static final ClusterSettings DEFAULT = new ClusterSettings(64, 3, 1, AUTOMATIC, 1, 2, 300);
+
+    private static final int DEFAULT_HISTORY_RETENTION_SECONDS = 60;
 
     public ClusterSettings {
         checkRange("shards", shardCount, 1, 1024);
@@ -33,6 +37,7 @@ public record ClusterSettings(
         checkRange("projector_replicas", projectorReplicas, 1, 7);
         checkRange("dead_node_timeout_seconds", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
         checkRange("cut_interval_ms", cutIntervalMillis, AUTOMATIC, 1000);
+        checkRange("history_retention_seconds", historyRetentionSeconds, 5, 86_400);
     }
 
     public ClusterSettings(
@@ -51,7 +56,8 @@ public record ClusterSettings(
                 projectorPartitions,
                 projectorReplicas,
                 deadNodeTimeoutSeconds,
-                AUTOMATIC);
+                AUTOMATIC,
+                DEFAULT_HISTORY_RETENTION_SECONDS);
     }
 
     /** Returns these settings with the one that {@code ALTER SYSTEM SET} calls {@code name} replaced. */
@@ -67,7 +73,7 @@ public record ClusterSettings(
         }
         int[] fields = values.values().stream().mapToInt(Integer::intValue).toArray();
         return new ClusterSettings(
-                fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]);
+                fields[0], fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7], fields[8]);
     }
 
     /** Returns the values by SQL name, in component order. */
@@ -81,6 +87,7 @@ public record ClusterSettings(
         values.put("projector_replicas", projectorReplicas);
         values.put("dead_node_timeout_seconds", deadNodeTimeoutSeconds);
         values.put("cut_interval_ms", cutIntervalMillis);
+        values.put("history_retention_seconds", historyRetentionSeconds);
         return values;
     }
 

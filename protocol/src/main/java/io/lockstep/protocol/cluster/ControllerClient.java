@@ -110,6 +110,14 @@ public final class ControllerClient {
         execute(new ControllerCommand.OpenChangeFeed(sessionId, relationId, startCut), onOpened, onError);
     }
 
+    /** Stops a change feed of {@code sessionId}, retrying until the controller confirms. */
+    public void closeChangeFeed(long sessionId, long dataflowId) {
+        execute(
+                new ControllerCommand.CloseChangeFeed(sessionId, dataflowId),
+                _ -> {},
+                _ -> closeChangeFeed(sessionId, dataflowId));
+    }
+
     /** Releases all advisory locks and change feeds of {@code sessionId}, retrying until the controller confirms. */
     public void releaseSession(long sessionId, Runnable onDone) {
         execute(

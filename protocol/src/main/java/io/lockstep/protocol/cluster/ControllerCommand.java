@@ -24,6 +24,8 @@ public sealed interface ControllerCommand {
 
     record OpenChangeFeed(long sessionId, int relationId, long startCut) implements ControllerCommand {}
 
+    record CloseChangeFeed(long sessionId, long dataflowId) implements ControllerCommand {}
+
     record ReleaseSession(long sessionId) implements ControllerCommand {}
 
     record RecordAudit(AuditRecord audit) implements ControllerCommand {}

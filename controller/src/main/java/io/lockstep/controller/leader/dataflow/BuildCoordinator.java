@@ -88,10 +88,11 @@ public final class BuildCoordinator {
         draft.ledger().list(Build.class).forEach(this::advanceBuild);
     }
 
-    void startIndexRebuild(int indexId) {
+    /** Rebuilds {@code indexIds} and, like every build, all indexes without an active dataflow. */
+    void startIndexRebuild(List<Integer> indexIds) {
         UUID requestId =
                 new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
-        advanceBuild(new Build(requestId, null, 0, List.of(indexId), List.of(), 0));
+        advanceBuild(new Build(requestId, null, 0, indexIds, List.of(), 0));
     }
 
     /** Replaces a hidden dataflow that cannot continue by one that starts at the latest cut. */

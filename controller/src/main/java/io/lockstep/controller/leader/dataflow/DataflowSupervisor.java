@@ -3,6 +3,7 @@ package io.lockstep.controller.leader.dataflow;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.leader.MetadataEditor;
 import io.lockstep.controller.leader.dataflow.DataflowHealth.Partition;
@@ -10,6 +11,7 @@ import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class DataflowSupervisor {
 
     public void superviseDataflows() {
         placer.moveDataflows();
+        rebuildAfterHistoryRestart();
         metadata.listDataflows(Dataflow.State.BUILDING).forEach(this::superviseHidden);
         builds.advanceBuilds();
         metadata.listDataflows(Dataflow.State.ACTIVE).forEach(this::superviseActive);
@@ -56,6 +59,18 @@ public final class DataflowSupervisor {
             if (retiredTimer.hasHeld(dataflow.id(), true, RETIRED_RETENTION_NANOS)) {
                 metadata.removeDataflow(dataflow.id());
             }
+        }
+    }
+
+    /** Waits for every shard's position, because the first cut of a restarted history is empty. */
+    private void rebuildAfterHistoryRestart() {
+        Catalog catalog = metadata.catalog();
+        boolean needsDataflows =
+                !catalog.views().isEmpty() || !catalog.indexes().isEmpty();
+        if (needsDataflows
+                && metadata.current().dataflows().isEmpty()
+                && Longs.min(draft.latestCut().indexes()) > 0) {
+            builds.startIndexRebuild(List.of());
         }
     }
 
@@ -88,7 +103,7 @@ public final class DataflowSupervisor {
                     dataflow.id(),
                     dataflow.definition().relationName(),
                     reason);
-            builds.startIndexRebuild(dataflow.indexId());
+            builds.startIndexRebuild(List.of(dataflow.indexId()));
         }
     }
 

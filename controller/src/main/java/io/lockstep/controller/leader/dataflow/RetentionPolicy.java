@@ -17,10 +17,7 @@ import java.util.List;
 
 /** Advances the retained cut to the oldest cut from which any replica may still resume. */
 public final class RetentionPolicy {
-    private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(5);
-
-    /** Keeps a minute of cuts for scans, read-only transactions and resumed change feeds. */
-    private static final int RETAINED_SAMPLE_COUNT = 12;
+    private static final int SAMPLE_INTERVAL_SECONDS = 5;
 
     private final Deque<Long> sampledCutNumbers = new ArrayDeque<>();
     private final Draft draft;
@@ -39,13 +36,14 @@ public final class RetentionPolicy {
         if (draft.loop().nowNanos() < nextSampleNanos) {
             return;
         }
-        nextSampleNanos = draft.loop().nowNanos() + SAMPLE_INTERVAL_NANOS;
+        nextSampleNanos = draft.loop().nowNanos() + SECONDS.toNanos(SAMPLE_INTERVAL_SECONDS);
         sampledCutNumbers.add(committedCuts.latestCut().number());
-        if (sampledCutNumbers.size() <= RETAINED_SAMPLE_COUNT) {
-            return;
-        }
         ClusterMetadata metadata = draft.metadata().current();
-        long number = sampledCutNumbers.removeFirst();
+        int retainedSampleCount = Math.ceilDiv(metadata.settings().historyRetentionSeconds(), SAMPLE_INTERVAL_SECONDS);
+        long number = 0;
+        while (sampledCutNumbers.size() > retainedSampleCount) {
+            number = sampledCutNumbers.removeFirst();
+        }
         for (Dataflow dataflow : metadata.dataflows().values()) {
             for (Role role : DataflowHealth.ROLES) {
                 number = Math.min(number, findOldestCheckpoint(dataflow, role));

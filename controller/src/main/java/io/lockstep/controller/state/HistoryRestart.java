@@ -1,0 +1,45 @@
+package io.lockstep.controller.state;
+
+import com.google.common.math.LongMath;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.sql.catalog.Catalog;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The controller's part of a forced recovery. Shard logs may now end before the latest cut, and the controller's own
+ * log may have lost entries, so the chain restarts from an empty cut, all dataflows are dropped, and every identifier
+ * skips the values that lost entries may have used.
+ */
+public final class HistoryRestart {
+    /** A multiple of the block size of {@link CutChain}, and more than a year of cuts. */
+    private static final long SKIPPED_CUTS = 1L << 36;
+
+    private static final int SKIPPED_IDS = 1 << 20;
+
+    private HistoryRestart() {}
+
+    public static ControllerEntry createEntry(ControllerState state, int leaderId) {
+        ClusterMetadata old = state.metadata();
+        Catalog catalog =
+                old.catalog().withVersion(old.catalog().version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);
+        long cutNumber = (state.cuts().latestCut().number() / SKIPPED_CUTS + 2) * SKIPPED_CUTS;
+        long[] zeros = new long[old.shardCount()];
+        ClusterMetadata metadata = new ClusterMetadata(
+                old.clusterId(),
+                old.version() + SKIPPED_IDS,
+                old.settings(),
+                catalog,
+                old.nodes(),
+                old.controller().withLeader(leaderId),
+                old.shards(),
+                Map.of(),
+                new Cut(cutNumber, catalog.version(), state.cuts().latestCut().timeMicros(), zeros, zeros));
+        List<LedgerRecord> counters = state.ledger().list(LedgerRecord.Counter.class).stream()
+                .<LedgerRecord>map(counter -> new LedgerRecord.Counter(
+                        counter.key(), LongMath.saturatedAdd(counter.nextValue(), SKIPPED_IDS)))
+                .toList();
+        return new ControllerEntry.RestartHistory(metadata, counters);
+    }
+}
