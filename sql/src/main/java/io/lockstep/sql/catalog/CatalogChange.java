@@ -43,6 +43,9 @@ public sealed interface CatalogChange {
 
     record DropUser(String name) implements CatalogChange {}
 
+    /** Adds the missing users of a backup, and its relations under their saved ids. A table that exists keeps its rows. */
+    record Restore(Catalog saved) implements CatalogChange {}
+
     /** Several changes in one version. Dependencies are validated after the last. */
     record Batch(List<CatalogChange> changes) implements CatalogChange {}
 }

@@ -3,7 +3,9 @@ package io.lockstep.sql.catalog;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.ResultColumn;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -60,8 +62,26 @@ final class CatalogEditor {
             }
             case CatalogChange.DropUser(String name) ->
                 objects.remove(getUser(name).id());
+            case CatalogChange.Restore(Catalog saved) -> restore(saved);
             case CatalogChange.Batch(List<CatalogChange> changes) -> changes.forEach(this::apply);
         }
+    }
+
+    private void restore(Catalog saved) {
+        nextId = Math.max(nextId, saved.nextId());
+        // Users get new ids, because a saved relation may have the id of an existing user.
+        Map<String, User> users = new LinkedHashMap<>();
+        Stream.concat(getAll(User.class).stream(), saved.users().stream())
+                .forEach(user -> users.putIfAbsent(user.name(), user));
+        objects.values().removeIf(User.class::isInstance);
+        users.values().forEach(user -> put(new User(nextId++, user.name(), user.scramVerifier(), user.privilege())));
+        for (Table table : saved.tables()) {
+            put(table.withStorageId(
+                    objects.get(table.id()) instanceof Table existing ? existing.storageId() : nextId++));
+        }
+        Stream.of(saved.views(), saved.indexes(), saved.sequences())
+                .flatMap(List::stream)
+                .forEach(this::put);
     }
 
     private void alterTable(Table table, List<Sequence> newSequences) {

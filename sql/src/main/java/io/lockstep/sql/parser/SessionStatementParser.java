@@ -1,10 +1,17 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableMap;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.codec.CodecException;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.type.SqlType;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,7 +65,21 @@ final class SessionStatementParser {
         SessionStatementParser parser = new SessionStatementParser(tokens);
         String name = parser.parseSettingName();
         tokens.require(tokens.acceptAny("=", "to"));
-        return new Statement.Utility("ALTER SYSTEM", new Command.AlterSystem(name, parser.parseSettingValue()));
+        String value = parser.parseSettingValue();
+        return new Statement.Utility(
+                "ALTER SYSTEM",
+                name.equals("restore_catalog") ? decodeRestore(value) : new Command.AlterSystem(name, value));
+    }
+
+    /** Decodes the catalog that {@code lockstep restore} sends. */
+    private static Command decodeRestore(String base64) {
+        try {
+            Catalog saved = Codec.of(Catalog.class).decode(Base64.getDecoder().decode(base64));
+            return new Command.Ddl(new CatalogChange.Restore(saved), List.of(), null);
+        } catch (IllegalArgumentException | CodecException e) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE, "restore_catalog is not an encoded catalog: " + e.getMessage());
+        }
     }
 
     private static String getTag(String verb, SessionCommand command) {
