@@ -33,6 +33,7 @@ public final class ChangeSubscription {
     private long bufferedBytes;
     private int nodeId = -1;
     private int epoch;
+    private long cutIndexAtConnect;
     private long epochReceivedBytes;
     private long grantedByteLimit;
     private int consecutiveStallCount;
@@ -101,6 +102,7 @@ public final class ChangeSubscription {
         }
         nodeId = newNodeId;
         epoch++;
+        cutIndexAtConnect = cluster.latestCut().index(shardId);
         epochReceivedBytes = 0;
         lastProgressNanos = now;
         lastDemandNanos = now;
@@ -124,13 +126,18 @@ public final class ChangeSubscription {
         if (advanced) {
             append(range, now);
         }
-        int leaderId = range.leaderId();
-        if (leaderId >= 0
-                && leaderId != nodeId
-                && (leaderId != failedNodeId || now - lastFailoverNanos > LEADER_RETRY_NANOS)) {
-            connect(leaderId, now);
+        if (shouldMoveTo(range.leaderId(), now)) {
+            connect(range.leaderId(), now);
         }
         return advanced;
+    }
+
+    /** The leader has new entries first, but may have discarded old ones that the current replica still has. */
+    private boolean shouldMoveTo(int leaderId, long now) {
+        return leaderId >= 0
+                && leaderId != nodeId
+                && receivedIndex >= cutIndexAtConnect
+                && (leaderId != failedNodeId || now - lastFailoverNanos > LEADER_RETRY_NANOS);
     }
 
     private void append(StreamRange range, long now) {

@@ -1,0 +1,115 @@
+package io.lockstep.shard;
+
+import static io.lockstep.shard.ShardCluster.OPTIONS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.protocol.shard.StatementOptions;
+import io.lockstep.storage.KeyCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class InteractiveTransactionTest {
+    private static final byte[] KEY = KeyCodec.encodeValue(1L);
+    private static final String INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING total";
+    private static final String SELECT = "SELECT total FROM counters WHERE id = 1";
+
+    private final ShardCluster cluster =
+            new ShardCluster(2, "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint)");
+    private final ShardTransaction transaction = cluster.client.begin(KEY);
+
+    @BeforeEach
+    void beginTransaction() {
+        cluster.commit(1, "INSERT INTO counters VALUES (1, 0)");
+        assertThat(ShardCluster.formatRows(execute(INCREMENT))).containsExactly("[1]");
+    }
+
+    @Test
+    void blocksWritersButNotReadersUntilCommit() {
+        List<ShardResult> blocked = new ArrayList<>();
+        cluster.client.execute(KEY, cluster.prepareAll(INCREMENT), OPTIONS, blocked::add);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(blocked).isEmpty();
+        assertThat(cluster.query(1, SELECT)).containsExactly("[0]");
+        assertThat(commit().committed()).isTrue();
+        assertThat(cluster.query(1, SELECT)).containsExactly("[2]");
+    }
+
+    @Test
+    void continuesFromSavepointAfterError() {
+        int savepoint = transaction.statementCount();
+        ShardResult failed = execute(INCREMENT, "INSERT INTO counters VALUES (1, 0)");
+        assertThat(failed.statements()).hasSize(1);
+        transaction.rollbackTo(savepoint);
+        assertThat(commit().committed()).isTrue();
+        assertThat(cluster.query(1, SELECT)).containsExactly("[1]");
+    }
+
+    @Test
+    void releasesLockOnRollback() {
+        assertThat(incrementWithLockTimeout().error().sqlState()).isEqualTo("55P03");
+        transaction.rollback();
+        assertThat(ShardCluster.formatRows(incrementWithLockTimeout())).containsExactly("[1]");
+    }
+
+    @Test
+    void abortsIdleTransactionOnlyIfAnotherWaits() {
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(execute(INCREMENT).error()).isNull();
+        assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[1]");
+        assertThat(commit().error().sqlState()).isEqualTo("40001");
+    }
+
+    @Test
+    void refusesExcessRequestsAndRunsTheRest() {
+        List<ShardResult> results = new ArrayList<>();
+        List<ShardStatement> statements = cluster.prepareAll(INCREMENT);
+        IntStream.range(0, 5000).forEach(_ -> cluster.client.execute(KEY, statements, OPTIONS, results::add));
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        int refusedCount = results.size();
+        assertThat(results)
+                .isNotEmpty()
+                .allMatch(result -> result.error().sqlState().equals("53000"));
+        transaction.rollback();
+        cluster.simulation.runUntil(() -> results.size() == 5000, Duration.ofSeconds(5));
+        assertThat(cluster.query(1, SELECT)).containsExactly("[" + (5000 - refusedCount) + "]");
+    }
+
+    @Test
+    void failsAfterLeaderChange() {
+        cluster.simulation.node(cluster.getLeaderId(1)).crash();
+        assertThat(commit().error().sqlState()).isEqualTo("40001");
+        assertThat(cluster.query(1, SELECT)).containsExactly("[0]");
+    }
+
+    @Test
+    void survivesUnrelatedSchemaChangeOnly() {
+        cluster.applyDdl("CREATE TABLE other (id bigint PRIMARY KEY)");
+        assertThat(execute(INCREMENT).error()).isNull();
+        List<ShardStatement> stale = cluster.prepareAll(INCREMENT);
+        cluster.applyDdl("ALTER TABLE counters ADD CHECK (total < 1)");
+        assertThat(commit().error().sqlState()).isEqualTo("40001");
+        assertThat(cluster.<ShardResult>await(callback -> cluster.client.execute(KEY, stale, OPTIONS, callback))
+                        .isStalePlan())
+                .isTrue();
+    }
+
+    private ShardResult incrementWithLockTimeout() {
+        return cluster.await(callback -> cluster.client.execute(
+                KEY, cluster.prepareAll(INCREMENT), new StatementOptions(0, null, 5000, 100), callback));
+    }
+
+    private ShardResult execute(String... statements) {
+        return cluster.await(callback -> transaction.execute(cluster.prepareAll(statements), OPTIONS, callback));
+    }
+
+    private ShardResult commit() {
+        return cluster.await(callback -> transaction.commit(List.of(), OPTIONS, callback));
+    }
+}

@@ -1,0 +1,115 @@
+package io.lockstep.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ChangeStreamClient;
+import io.lockstep.protocol.shard.ChangeSubscription;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.simulation.SimulatedNode.StorageImage;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.storage.StateStore;
+import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.storage.StorageException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardRecoveryTest {
+    private static final String INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING total";
+
+    private final ShardCluster cluster =
+            new ShardCluster(3, "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint, padding text)");
+    private final Simulation simulation = cluster.simulation;
+
+    @BeforeEach
+    void insertCounter() {
+        cluster.commit(1, "INSERT INTO counters VALUES (1, 0)");
+    }
+
+    @Test
+    void returnsOriginalResultWhenNextLeaderReceivesRetry() {
+        int leaderId = cluster.getLeaderId(1);
+        simulation.network().blockLink(leaderId, ShardCluster.CLIENT_NODE_ID);
+        simulation.schedule(MILLISECONDS.toNanos(300), simulation.node(leaderId)::crash);
+        assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[1]");
+        assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[2]");
+    }
+
+    @Test
+    void distinguishesUnknownOutcomeFromUnavailability() {
+        simulation.network().partition(ShardCluster.NODE_IDS, List.of(ShardCluster.CLIENT_NODE_ID));
+        assertThat(cluster.fail(1, INCREMENT).sqlState()).isEqualTo("08007");
+        assertThat(cluster.fail(1, INCREMENT).sqlState()).isEqualTo("57P03");
+    }
+
+    @Test
+    void refillsEmptyReplicaFromSnapshotAfterLogIsDiscarded() {
+        for (int round = 0; round < 200; round++) {
+            cluster.commit(1, "UPDATE counters SET total = total + 1, padding = repeat('x', 100000) WHERE id = 1");
+        }
+        simulation.runFor(Duration.ofSeconds(30));
+        ChangeSubscription subscription = new ChangeStreamClient(cluster.clientRuntime, 0, cluster.view, () -> {})
+                .subscribe(ShardCluster.getShardId(1), 0, 1000);
+        simulation.runUntil(subscription::isTruncated, Duration.ofSeconds(10));
+        simulation.node(0).crash();
+        simulation.node(0).restoreStorage(StorageImage.EMPTY);
+        cluster.startNode(0);
+        cluster.awaitCaughtUp();
+        Cut cut = cluster.awaitCut();
+        simulation.node(1).crash();
+        simulation.node(2).crash();
+        assertThat(cluster.scan(cut, cluster.getStorageId("counters")).getFirst()[1])
+                .isEqualTo(200L);
+    }
+
+    @Test
+    void replacesCorruptStore() {
+        simulation.runFor(Duration.ofSeconds(20));
+        simulation.node(0).crash();
+        cluster.startNode(0, CorruptFirstGeneration::new);
+        cluster.awaitCaughtUp();
+        simulation.node(1).crash();
+        simulation.node(2).crash();
+        assertThat(cluster.scan(cluster.awaitCut(), cluster.getStorageId("counters")))
+                .hasSize(1);
+        assertThat(simulation.node(0).stateStores().listNames()).contains("shards-2");
+    }
+
+    private record CorruptFirstGeneration(StateStoreFactory delegate) implements StateStoreFactory {
+        @Override
+        public StateStore open(String name) {
+            if (name.equals("shards-1")) {
+                throw new StorageException("checksum mismatch", true, new IOException());
+            }
+            return delegate.open(name);
+        }
+
+        @Override
+        public List<String> listNames() {
+            return delegate.listNames();
+        }
+
+        @Override
+        public void delete(String name) {
+            delegate.delete(name);
+        }
+    }
+
+    @Test
+    void scansDroppedTableOnlyWhilePinned() {
+        int storageId = cluster.getStorageId("counters");
+        Cut cut = cluster.awaitCut();
+        Cancellable pin = cluster.scanner.pin(cut);
+        cluster.applyDdl("DROP TABLE counters");
+        simulation.runFor(Duration.ofSeconds(70));
+        assertThat(cluster.scan(cut, storageId)).hasSize(1);
+        pin.cancel();
+        simulation.runFor(Duration.ofSeconds(40));
+        assertThatThrownBy(() -> cluster.scan(cut, storageId)).hasMessageContaining("snapshot too old");
+    }
+}
