@@ -49,10 +49,10 @@ public final class DataflowCompiler {
                         definition.projectorPartitions(),
                         definition.viewPartitions(),
                         definition.startCut().shardCount())
-                .compileStages();
+                .compileStages(definition.isChangeFeed());
     }
 
-    private List<CompiledStage> compileStages() {
+    private List<CompiledStage> compileStages(boolean isChangeFeed) {
         List<Fragment> encoders = new ArrayList<>(List.of(encodeSpine()));
         for (int i = 0; i < layout.lookups().size(); i++) {
             encoders.add(encodeLookup(i));
@@ -60,6 +60,10 @@ public final class DataflowCompiler {
         Fragment changes = encoders.size() == 1 ? encoders.getFirst() : builder.union(encoders);
         if (partitionCount > 1) {
             changes = builder.exchange(changes, _ -> routeToViewStage(), null);
+        }
+        if (isChangeFeed) {
+            // A view replica publishes whole cuts, but a subscriber would see the rows that exist only within a step.
+            changes = builder.consolidate(changes);
         }
         List<CompiledStage> stages = new ArrayList<>(builder.finishedStages());
         stages.add(new CompiledStage(

@@ -2,6 +2,7 @@ package io.lockstep.projector.compiler;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.lockstep.projector.operator.ConsolidateOperator;
 import io.lockstep.projector.operator.JoinOperator;
 import io.lockstep.projector.operator.MapOperator;
 import io.lockstep.projector.operator.Operator;
@@ -93,6 +94,14 @@ final class FragmentBuilder {
                 input.types(),
                 input.partitionColumns(),
                 resources -> new UpdatePairingOperator(input.createOperator(resources), emitsInsertionFirst));
+    }
+
+    Fragment consolidate(Fragment input) {
+        return new Fragment(
+                input.types(),
+                input.partitionColumns(),
+                resources -> new ConsolidateOperator(
+                        resources.context(), resources.state(), input.createOperator(resources)));
     }
 
     Fragment union(List<Fragment> inputs) {

@@ -1,0 +1,150 @@
+package io.lockstep.projector;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ChangeEntry;
+import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.protocol.shard.ScanPage;
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves scans and change streams from logs in memory, in place of the shard role. */
+final class FakeShards {
+    static final int SHARD_COUNT = 4;
+
+    private record Change(long storageId, ByteKey key, byte @Nullable [] after, ChangeEntry entry) {}
+
+    private record SubscriptionId(Address subscriber, long id) {}
+
+    private final List<List<Change>> logs =
+            Stream.<List<Change>>generate(ArrayList::new).limit(SHARD_COUNT).toList();
+    private final Map<Integer, Map<ByteKey, byte[]>> tables = new HashMap<>();
+    private final Map<SubscriptionId, Sender> senders = new LinkedHashMap<>();
+    private final RpcEndpoint rpc;
+    private long[] truncatedIndexes = new long[SHARD_COUNT];
+
+    FakeShards(NodeRuntime runtime) {
+        rpc = RpcEndpoint.bind(runtime.network(), Service.SHARD.addressOn(runtime.nodeId()), this::onRequest);
+    }
+
+    /** Replaces or, if {@code row} is null, deletes the row whose primary key is {@code id}. */
+    void writeRow(Table table, long id, Object @Nullable [] row) {
+        byte[] key = KeyCodec.encodeValue(id);
+        byte[] after = row == null ? null : RowCodec.encode(row);
+        Map<ByteKey, byte[]> rows = tables.computeIfAbsent(table.storageId(), _ -> new TreeMap<>());
+        byte[] before = after == null ? rows.remove(new ByteKey(key)) : rows.put(new ByteKey(key), after);
+        ByteWriter payload = new ByteWriter();
+        EntryFormat.writeTransactionHeader(payload, new byte[0]);
+        EntryFormat.writeChange(payload, table.storageId(), false, key, 0, before, after);
+        List<Change> log = logs.get(KeyCodec.partitionOf(key, SHARD_COUNT));
+        log.add(new Change(
+                table.storageId(), new ByteKey(key), after, new ChangeEntry(log.size() + 1, payload.toByteArray())));
+    }
+
+    Cut createCut(long number) {
+        rpc.endpoint().loop().execute(() -> senders.values().forEach(Sender::sendEntries));
+        return new Cut(
+                number,
+                0,
+                0,
+                new long[SHARD_COUNT],
+                logs.stream().mapToLong(List::size).toArray());
+    }
+
+    void truncateLogs(Cut cut) {
+        truncatedIndexes = cut.indexes();
+    }
+
+    List<Object[]> getRows(Table table) {
+        return tables.getOrDefault(table.storageId(), Map.of()).values().stream()
+                .map(RowCodec::decode)
+                .toList();
+    }
+
+    long countSubscriptions(int nodeId) {
+        return senders.keySet().stream()
+                .filter(id -> id.subscriber().nodeId() == nodeId)
+                .count();
+    }
+
+    private void onRequest(Address subscriber, Message request, Consumer<Message> responder) {
+        if (request instanceof ShardMessage.ScanRequest scan) {
+            responder.accept(
+                    scan.index() < truncatedIndexes[scan.shardId()]
+                            ? new ShardMessage.ScanRefusal(true)
+                            : readPage(scan));
+        } else if (request instanceof ShardMessage.StreamDemands demands) {
+            for (ShardMessage.StreamDemand demand : demands.demands()) {
+                var id = new SubscriptionId(subscriber, demand.subscriptionId());
+                Sender sender = senders.get(id);
+                if (demand.byteLimit() < 0) {
+                    senders.remove(id);
+                } else if (sender == null || sender.demand.epoch() < demand.epoch()) {
+                    sender = new Sender(subscriber, demand);
+                    senders.put(id, sender);
+                    sender.sendEntries();
+                }
+            }
+        }
+    }
+
+    /** Page sizes are random, because the output must not depend on them. */
+    private ScanPage readPage(ShardMessage.ScanRequest scan) {
+        TreeMap<ByteKey, byte[]> rows = new TreeMap<>();
+        logs.get(scan.shardId()).stream()
+                .limit(scan.index())
+                .filter(change -> change.storageId() == scan.storageId())
+                .forEach(change -> rows.compute(change.key(), (_, _) -> change.after()));
+        rows.headMap(new ByteKey(scan.fromKey())).clear();
+        int rowCount = Math.min(rows.size(), rpc.endpoint().loop().random().nextInt(1, rows.size() + 20));
+        ByteWriter packedRows = new ByteWriter();
+        for (int i = 0; i < rowCount; i++) {
+            packedRows.writeLengthPrefixed(rows.pollFirstEntry().getValue());
+        }
+        return new ScanPage(
+                packedRows.toByteArray(),
+                rowCount,
+                rows.isEmpty() ? null : rows.firstKey().bytes());
+    }
+
+    private final class Sender {
+        final Address subscriber;
+        final ShardMessage.StreamDemand demand;
+        long sentIndex;
+
+        Sender(Address subscriber, ShardMessage.StreamDemand demand) {
+            this.subscriber = subscriber;
+            this.demand = demand;
+            sentIndex = demand.receivedIndex();
+        }
+
+        void sendEntries() {
+            List<Change> log = logs.get(demand.shardId());
+            List<ChangeEntry> entries = log.subList((int) sentIndex, log.size()).stream()
+                    .map(Change::entry)
+                    .toList();
+            boolean isTruncated = sentIndex < truncatedIndexes[demand.shardId()];
+            var range = new ShardMessage.StreamRange(
+                    demand.subscriptionId(), demand.epoch(), sentIndex, log.size(), entries, -1, isTruncated);
+            rpc.endpoint().send(subscriber, new ShardMessage.StreamRanges(List.of(range)));
+            sentIndex = isTruncated ? sentIndex : log.size();
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package io.lockstep.projector;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableList;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.MutableClusterView;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.stream.StreamSubscriber;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.analyzer.Analyzer;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.executor.ExecutionResources;
+import io.lockstep.sql.executor.MemoryPool;
+import io.lockstep.sql.executor.QueryExecution;
+import io.lockstep.sql.executor.RowPage;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.executor.ScanProvider;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.parser.SqlParser;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.SortKey;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Two projector nodes in a simulation. Node 0 stands in for the shards, the controller and the view replicas. */
+final class ProjectorFixture {
+    static final ImmutableList<Integer> PROJECTOR_NODE_IDS = ImmutableList.of(1, 2);
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    /** A dataflow and the models of its view partitions. */
+    record MaintainedView(String query, Plan plan, List<ViewModel> partitions) {
+        long countChanges() {
+            return partitions.stream().mapToLong(ViewModel::changeCount).sum();
+        }
+    }
+
+    final Simulation simulation;
+    final FakeShards shards;
+    private final NodeRuntime driver;
+    private final long memoryBytes;
+    private final StreamSubscriber subscriber;
+    private final Map<Long, Dataflow> dataflows = new TreeMap<>();
+    private final Map<Integer, Supplier<List<ReplicaProgress>>> progressSources = new HashMap<>();
+    private final List<MaintainedView> views = new ArrayList<>();
+    private final MutableClusterView cluster;
+    private Catalog catalog = Catalog.EMPTY;
+    private Cut retainedCut = Cut.createEmpty(FakeShards.SHARD_COUNT);
+
+    /** Creates the tables a, b and c, each with the columns (id, ref, amount, label). */
+    ProjectorFixture(long seed, long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+        simulation = new Simulation(seed);
+        driver = simulation.node(0).start();
+        shards = new FakeShards(driver);
+        for (String name : List.of("a", "b", "c")) {
+            var create = (Command.Ddl) analyze(
+                    "CREATE TABLE " + name + " (id bigint PRIMARY KEY, ref bigint, amount numeric, label text)");
+            catalog = catalog.apply(requireNonNull(create.change()));
+        }
+        cluster = new MutableClusterView(createMetadata(), retainedCut);
+        subscriber = new StreamSubscriber(
+                driver.network(), 0, () -> cluster.latestCut().number());
+        PROJECTOR_NODE_IDS.forEach(this::startProjector);
+    }
+
+    void startProjector(int nodeId) {
+        var reporter = new StatusReporter() {
+            @Override
+            public void reportCommit(int shardId, long term, long index, long catalogVersion) {}
+
+            @Override
+            public void addProgressSource(Supplier<List<ReplicaProgress>> source) {
+                progressSources.put(nodeId, source);
+            }
+
+            @Override
+            public void addCaughtUpCondition(BooleanSupplier condition) {}
+        };
+        SimulatedNode node = simulation.node(nodeId);
+        var _ = new ProjectorHost(node.start(), node.stateStores(), cluster, reporter, memoryBytes);
+    }
+
+    List<ReplicaProgress> getProgress(int nodeId) {
+        return requireNonNull(progressSources.get(nodeId)).get();
+    }
+
+    /** Starts a dataflow for an index on the first column of {@code query}. */
+    MaintainedView createView(String query, boolean isFlat, int projectorPartitions, int viewPartitions) {
+        publishCut();
+        Plan plan = ((Command.Query) analyze(query)).plan();
+        var definition = new DataflowDefinition(
+                dataflows.size() + 1,
+                1,
+                query,
+                1,
+                plan,
+                List.of(SortKey.ascending(0)),
+                isFlat,
+                cluster.latestCut(),
+                projectorPartitions,
+                viewPartitions);
+        var dataflow = new Dataflow(
+                definition,
+                Collections.nCopies(projectorPartitions, PROJECTOR_NODE_IDS),
+                List.of(),
+                Dataflow.NEVER,
+                Dataflow.NEVER);
+        dataflows.put(definition.id(), dataflow);
+        cluster.publishMetadata(createMetadata());
+        views.add(new MaintainedView(
+                query,
+                plan,
+                IntStream.range(0, viewPartitions)
+                        .mapToObj(partition -> new ViewModel(dataflow, partition, subscriber))
+                        .toList()));
+        return views.getLast();
+    }
+
+    void upsertRow(String table, long id, @Nullable Long ref, @Nullable String amount, @Nullable String label) {
+        shards.writeRow(requireNonNull(catalog.findTable(table)), id, new Object[] {
+            id, ref, amount == null ? null : new BigDecimal(amount), label
+        });
+    }
+
+    void deleteRow(String table, long id) {
+        shards.writeRow(requireNonNull(catalog.findTable(table)), id, null);
+    }
+
+    void publishCut() {
+        cluster.publishCut(shards.createCut(cluster.latestCut().number() + 1));
+    }
+
+    /** Discards the shard logs and releases the projectors' output up to the latest cut. */
+    void discardHistory() {
+        retainedCut = cluster.latestCut();
+        shards.truncateLogs(retainedCut);
+        cluster.publishMetadata(createMetadata());
+    }
+
+    void publishCutAndAwaitViews() {
+        publishCut();
+        long cut = cluster.latestCut().number();
+        for (MaintainedView view : views) {
+            view.partitions()
+                    .forEach(partition -> assertThat(
+                                    simulation.tryRunUntil(() -> partition.appliedCut() == cut, TIMEOUT))
+                            .as("%s reaches cut %s", view.query(), cut)
+                            .isTrue());
+        }
+    }
+
+    void assertViewsAreExact() {
+        publishCutAndAwaitViews();
+        for (MaintainedView view : views) {
+            assertThat(formatRows(view.partitions().stream().flatMap(ViewModel::readRows)))
+                    .as("%s", view.query())
+                    .isEqualTo(formatRows(executeBatch(view.plan()).stream()));
+        }
+    }
+
+    private List<Object[]> executeBatch(Plan plan) {
+        ScanProvider scans = query -> RowSource.of(shards.getRows(((Plan.TableScan) query.scan()).table()));
+        var execution = new QueryExecution(
+                plan,
+                EvaluationContext.EMPTY,
+                scans,
+                new ExecutionResources(driver.loop(0), driver.disk(), new MemoryPool(1L << 30)));
+        List<RowPage> pages = new ArrayList<>();
+        while (pages.isEmpty() || !pages.getLast().isLast()) {
+            int pageCount = pages.size();
+            execution.fetch(pages::add, error -> {
+                throw new SqlException(error);
+            });
+            simulation.runUntil(() -> pages.size() > pageCount, TIMEOUT);
+        }
+        return pages.stream().flatMap(page -> page.rows().stream()).toList();
+    }
+
+    private static List<String> formatRows(Stream<Object[]> rows) {
+        return rows.map(Arrays::toString).sorted().toList();
+    }
+
+    private Command analyze(String sql) {
+        return new Analyzer(catalog, Map.of(), EvaluationContext.EMPTY)
+                .analyze(SqlParser.parse(sql), List.of())
+                .command();
+    }
+
+    private ClusterMetadata createMetadata() {
+        List<GroupPlacement> groups = IntStream.range(0, FakeShards.SHARD_COUNT)
+                .mapToObj(shardId -> GroupPlacement.create(shardId, List.of(0)))
+                .toList();
+        return new ClusterMetadata(
+                1,
+                1,
+                ClusterSettings.DEFAULT,
+                catalog,
+                Map.of(),
+                groups.getFirst(),
+                groups,
+                new TreeMap<>(dataflows),
+                retainedCut);
+    }
+}

@@ -1,0 +1,207 @@
+package io.lockstep.projector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableList;
+import io.lockstep.simulation.NetworkConditions;
+import io.lockstep.simulation.SeedRunner;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlState;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Compares the maintained views with the batch executor, with faults and with far too little memory. */
+class ProjectorHostTest {
+    private static final long SMALL_MEMORY_BYTES = 64 << 10;
+    private static final long LARGE_MEMORY_BYTES = 256 << 20;
+    private static final Duration CHECKPOINT_DURATION = Duration.ofSeconds(25);
+    private static final String JOIN = "SELECT a.id, b.label FROM a JOIN b ON b.id = a.ref";
+    private static final String AGGREGATE =
+            "SELECT ref, count(*), sum(amount), avg(id), min(label), max(id) FROM a GROUP BY ref";
+    private static final ImmutableList<String> QUERIES = ImmutableList.of(
+            JOIN,
+            AGGREGATE,
+            "SELECT count(*), sum(amount), count(DISTINCT label), sum(id) FILTER (WHERE ref > 3) FROM a",
+            "SELECT a.label, b.amount, coalesce(c.label, 'none') FROM a LEFT JOIN b ON b.id = a.ref LEFT JOIN c ON c.id = b.ref",
+            "SELECT a.ref, a.id, t.n FROM a JOIN (SELECT ref, count(*) n FROM b GROUP BY ref) t ON t.ref = a.ref",
+            "SELECT b.label, a.id, b.amount FROM b JOIN a ON a.ref = b.id WHERE b.ref > 2",
+            "SELECT a.id, t.label FROM a LEFT JOIN (SELECT b.id, c.label FROM b JOIN c ON c.id = b.ref) t ON t.id = a.ref",
+            "SELECT a.label, b.label FROM a LEFT JOIN b ON a.ref = b.ref AND a.amount < b.amount",
+            "SELECT a.id, b.id FROM a FULL JOIN b ON a.ref = b.id + 1",
+            "SELECT a.id, c.label FROM a CROSS JOIN (SELECT max(ref) m FROM b) t LEFT JOIN c ON c.id = t.m",
+            "SELECT DISTINCT label, ref FROM a UNION ALL SELECT label, ref FROM b UNION ALL SELECT 'constant', 1",
+            "SELECT ref, label FROM a ORDER BY ref DESC, label LIMIT 9 OFFSET 3");
+
+    @Test
+    void viewsStayExactUnderCrashesAndMessageFaults() {
+        SeedRunner.runSeeds(12, seed -> {
+            var fixture = new ProjectorFixture(seed, seed % 2 == 0 ? SMALL_MEMORY_BYTES : LARGE_MEMORY_BYTES);
+            RandomGenerator random = fixture.simulation.random();
+            int keyCount = random.nextBoolean() ? 12 : 400;
+            changeRandomRows(fixture, keyCount, keyCount);
+            QUERIES.forEach(query ->
+                    fixture.createView(query, random.nextInt(4) == 0, random.nextInt(1, 4), random.nextInt(1, 4)));
+            for (int step = 0; step < 12; step++) {
+                for (int cut = 0; cut < 3; cut++) {
+                    changeRandomRows(fixture, keyCount, random.nextInt(keyCount / 2));
+                    fixture.publishCut();
+                    injectRandomFault(fixture);
+                }
+                fixture.simulation.network().setConditions(NetworkConditions.HEALTHY);
+                fixture.assertViewsAreExact();
+            }
+        });
+    }
+
+    @Test
+    void changingLookedUpRowIsOneChangePerViewPartition() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        insertFanOut(fixture, 1000);
+        var factorised = fixture.createView(JOIN, false, 1, 1);
+        var flat = fixture.createView(JOIN, true, 1, 1);
+        fixture.upsertRow("b", 1, null, null, "new");
+        fixture.assertViewsAreExact();
+        assertThat(factorised.countChanges()).isEqualTo(1000 + 1 + 1);
+        assertThat(flat.countChanges()).isEqualTo(1000 + 2 * 1000);
+    }
+
+    @Test
+    void consumerFailsOverInTheMiddleOfALargeCut() {
+        var fixture = new ProjectorFixture(2, 1 << 20);
+        insertFanOut(fixture, 40_000);
+        var view = fixture.createView("SELECT a.id, repeat(b.label, 30) FROM a JOIN b ON b.id = a.ref", true, 2, 1);
+        fixture.createView("SELECT id, count(*) FROM a GROUP BY id", false, 1, 1);
+        fixture.assertViewsAreExact();
+        fixture.upsertRow("b", 1, null, null, "new");
+        fixture.publishCut();
+        fixture.simulation.runUntil(() -> view.countChanges() > 45_000, CHECKPOINT_DURATION);
+        assertThat(view.countChanges()).isLessThan(100_000);
+        fixture.simulation.node(1).crash();
+        fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void replicaWithAnEmptyDiskCopiesItsSibling() {
+        var fixture = createFixtureWithoutHistory();
+        eraseProjector(fixture, 1);
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+        fixture.simulation.node(2).crash();
+        changeRandomRows(fixture, 100, 100);
+        fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void allReplicasResumeFromTheirCheckpointsAfterPowerLoss() {
+        var fixture = createFixtureWithoutHistory();
+        ProjectorFixture.PROJECTOR_NODE_IDS.forEach(
+                nodeId -> fixture.simulation.node(nodeId).crash());
+        ProjectorFixture.PROJECTOR_NODE_IDS.forEach(fixture::startProjector);
+        changeRandomRows(fixture, 100, 100);
+        fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void partitionWithoutAnyStateReportsFailure() {
+        var fixture = createFixtureWithoutHistory();
+        ProjectorFixture.PROJECTOR_NODE_IDS.forEach(nodeId -> eraseProjector(fixture, nodeId));
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+        assertThat(fixture.getProgress(1)).hasSize(2).allMatch(progress -> progress.failure() != null);
+    }
+
+    @Test
+    void errorRowIsRetractedWithItsCause() {
+        var fixture = new ProjectorFixture(3, LARGE_MEMORY_BYTES);
+        var view = fixture.createView("SELECT label, sum(10 / ref) FROM a GROUP BY label", false, 3, 2);
+        fixture.upsertRow("a", 1, 0L, null, "x");
+        fixture.publishCutAndAwaitViews();
+        assertThat(view.partitions())
+                .allSatisfy(partition ->
+                        assertThat(partition.listErrorStates()).containsExactly(SqlState.DIVISION_BY_ZERO));
+        fixture.upsertRow("a", 1, 5L, null, "x");
+        fixture.assertViewsAreExact();
+        assertThat(view.partitions().stream().flatMap(ViewModel::listErrorStates))
+                .isEmpty();
+    }
+
+    @Test
+    void groupKeyKeepsTheScaleOfARemainingRow() {
+        var fixture = new ProjectorFixture(4, LARGE_MEMORY_BYTES);
+        fixture.upsertRow("a", 1, null, "1.0", null);
+        fixture.createView("SELECT amount, count(*), sum(DISTINCT amount) FROM a GROUP BY amount", false, 1, 1);
+        fixture.upsertRow("a", 2, null, "1.00", null);
+        fixture.publishCut();
+        fixture.deleteRow("a", 1);
+        fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void dataflowsShareOneSubscriptionPerShard() {
+        var fixture = new ProjectorFixture(5, LARGE_MEMORY_BYTES);
+        for (String query : QUERIES) {
+            changeRandomRows(fixture, 20, 20);
+            fixture.createView(query, false, 1, 1);
+        }
+        fixture.assertViewsAreExact();
+        fixture.publishCut();
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(fixture.shards.countSubscriptions(1)).isEqualTo(FakeShards.SHARD_COUNT);
+    }
+
+    private static ProjectorFixture createFixtureWithoutHistory() {
+        var fixture = new ProjectorFixture(6, LARGE_MEMORY_BYTES);
+        fixture.createView(AGGREGATE, false, 2, 2);
+        changeRandomRows(fixture, 100, 300);
+        fixture.assertViewsAreExact();
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+        fixture.discardHistory();
+        return fixture;
+    }
+
+    private static void eraseProjector(ProjectorFixture fixture, int nodeId) {
+        fixture.simulation.node(nodeId).crash();
+        fixture.simulation.node(nodeId).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+        fixture.startProjector(nodeId);
+    }
+
+    private static void insertFanOut(ProjectorFixture fixture, int rowCount) {
+        fixture.upsertRow("b", 1, null, null, "old");
+        IntStream.range(0, rowCount).forEach(id -> fixture.upsertRow("a", id, 1L, null, null));
+    }
+
+    private static void injectRandomFault(ProjectorFixture fixture) {
+        Simulation simulation = fixture.simulation;
+        simulation.runFor(Duration.ofMillis(simulation.drawElement(List.of(0, 1, 5, 50, 4000))));
+        if (simulation.drawBoolean(0.1)) {
+            simulation.network().setConditions(NetworkConditions.drawFaulty(simulation.random()));
+        }
+        for (int nodeId : ProjectorFixture.PROJECTOR_NODE_IDS) {
+            if (simulation.drawBoolean(0.1)) {
+                simulation.node(nodeId).crash();
+                fixture.startProjector(nodeId);
+            }
+        }
+    }
+
+    private static void changeRandomRows(ProjectorFixture fixture, int keyCount, int changeCount) {
+        Simulation simulation = fixture.simulation;
+        for (int i = 0; i < changeCount; i++) {
+            String table = simulation.drawElement(List.of("a", "a", "b", "c"));
+            long id = simulation.random().nextInt(keyCount);
+            if (simulation.drawBoolean(0.25)) {
+                fixture.deleteRow(table, id);
+            } else {
+                fixture.upsertRow(
+                        table,
+                        id,
+                        simulation.drawBoolean(0.1) ? null : simulation.random().nextLong(8),
+                        simulation.drawElement(Arrays.asList("1", "2.50", "-0.125", null)),
+                        simulation.drawElement(Arrays.asList("x", "y", "z".repeat(300), null)));
+            }
+        }
+    }
+}

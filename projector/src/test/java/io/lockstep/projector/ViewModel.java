@@ -1,0 +1,117 @@
+package io.lockstep.projector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import io.lockstep.projector.operator.ViewChanges;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamId;
+import io.lockstep.protocol.stream.StreamSubscriber;
+import io.lockstep.protocol.stream.Subscription;
+import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Applies the stream of one view partition to plain maps, and checks the rules of {@link ChangeFormat} on the way. */
+final class ViewModel implements StreamSubscriber.Listener {
+    private final IndexLayout layout;
+    private final Subscription subscription;
+    private final Multiset<ByteKey> spine = com.google.common.collect.TreeMultiset.create();
+    private final Multiset<ByteKey> errors = com.google.common.collect.TreeMultiset.create();
+    private final List<Map<ByteKey, byte[]>> lookups;
+    private long appliedCut;
+    private long changeCount;
+
+    ViewModel(Dataflow dataflow, int viewPartition, StreamSubscriber subscriber) {
+        DataflowDefinition definition = dataflow.definition();
+        layout = IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        lookups = Stream.<Map<ByteKey, byte[]>>generate(HashMap::new)
+                .limit(layout.lookups().size())
+                .toList();
+        appliedCut = definition.startCut().number() - 1;
+        StreamId streamId = StreamId.ofViewPartition(definition.id(), viewPartition, definition.projectorPartitions());
+        subscription = subscriber.subscribe(
+                streamId, appliedCut, () -> dataflow.projectorNodeIds().get(streamId.producerPartition()), this);
+    }
+
+    long appliedCut() {
+        return appliedCut;
+    }
+
+    long changeCount() {
+        return changeCount;
+    }
+
+    Stream<String> listErrorStates() {
+        return errors.stream()
+                .map(error -> ViewChanges.ERROR_CODEC.decode(error.bytes()).sqlState());
+    }
+
+    Stream<Object[]> readRows() {
+        Evaluator[] outputs = ExpressionCompiler.compileAll(layout.outputs());
+        return spine.stream()
+                .flatMap(row -> joinLookups(row).stream())
+                .map(row -> Evaluator.evaluateAll(outputs, row, EvaluationContext.EMPTY));
+    }
+
+    @Override
+    public void onFramesAvailable() {
+        for (Frame frame = subscription.poll(); frame != null; frame = subscription.poll()) {
+            assertThat(frame.payload().length).isLessThan(2 * Frame.TARGET_PAYLOAD_BYTES);
+            for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); changeCount++) {
+                applyChange(change);
+            }
+            appliedCut = frame.nextPosition().cut() - 1;
+        }
+    }
+
+    @Override
+    public void onPositionNotRetained() {
+        throw new AssertionError("no producer retains the cut after " + appliedCut);
+    }
+
+    private void applyChange(ChangeReader change) {
+        if (change.channel() >= ChangeFormat.FIRST_LOOKUP_CHANNEL) {
+            lookups.get(change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL)
+                    .compute(new ByteKey(change.copyKey()), (_, _) -> change.weight() > 0 ? change.copyValue() : null);
+        } else {
+            Multiset<ByteKey> rows = change.channel() == ChangeFormat.SPINE_CHANNEL ? spine : errors;
+            ByteKey row = new ByteKey(change.copyValue());
+            // Throws for a negative multiplicity.
+            rows.setCount(row, Math.toIntExact(rows.count(row) + change.weight()));
+        }
+    }
+
+    private Optional<Object[]> joinLookups(ByteKey spineRow) {
+        List<Object> combined = new ArrayList<>(Arrays.asList(RowCodec.decode(spineRow.bytes())));
+        for (int i = 0; i < lookups.size(); i++) {
+            IndexLayout.Lookup lookup = layout.lookups().get(i);
+            byte[] match = lookups.get(i)
+                    .get(new ByteKey(
+                            KeyCodec.encodeColumns(combined.toArray(), Ints.toArray(lookup.referenceColumns()))));
+            if (match == null && lookup.isInner()) {
+                return Optional.empty();
+            }
+            Collections.addAll(
+                    combined, match == null ? new Object[lookup.valueColumnCount()] : RowCodec.decode(match));
+        }
+        return Optional.of(combined.toArray());
+    }
+}

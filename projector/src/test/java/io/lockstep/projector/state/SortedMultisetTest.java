@@ -1,0 +1,68 @@
+package io.lockstep.projector.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.storage.StateStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class SortedMultisetTest {
+    private static final int CACHE_BYTES = 8 << 10;
+    private static final byte[] KEY = {7};
+
+    @Test
+    void equalsATreeMapWhileGrowingBeyondTheCacheAndShrinkingToNothing() {
+        SimulatedNode node = new Simulation(1).node(0);
+        RandomGenerator random = node.start().loop(0).random();
+        StateStore store = node.stateStores().open("state");
+        var cache = new StateCache(store, CACHE_BYTES);
+        var state = new StageState(cache, new byte[] {1}, false);
+        var table = new MultisetTable(state);
+        TreeMap<Integer, Long> expected = new TreeMap<>();
+        for (int i = 0; i < 30_000 || !expected.isEmpty(); i++) {
+            SortedMultiset actual = table.get(KEY);
+            int value = random.nextInt(20_000);
+            assertThat(toEntry(actual.findHigher(Ints.toByteArray(value)))).isEqualTo(expected.higherEntry(value));
+            assertThat(toEntry(actual.findLower(Ints.toByteArray(value)))).isEqualTo(expected.lowerEntry(value));
+            assertThat(toEntry(actual.findLast())).isEqualTo(expected.lastEntry());
+            if (i < 30_000) {
+                expected.merge(value, 1L, Long::sum);
+                actual.add(Ints.toByteArray(value), 1);
+            } else {
+                int removed = Objects.requireNonNullElse(expected.ceilingKey(value), expected.firstKey());
+                actual.add(Ints.toByteArray(removed), -requireNonNull(expected.remove(removed)));
+            }
+            if (i % 100 == 0) {
+                writeBack(state, store);
+                cache.evictExcess();
+                assertThat(cache.usedBytes()).isLessThanOrEqualTo(CACHE_BYTES);
+            }
+        }
+        writeBack(state, store);
+        List<byte[]> storedKeys = new ArrayList<>();
+        store.scan(new byte[] {1}, new byte[] {2}, false, (key, _) -> storedKeys.add(key));
+        assertThat(storedKeys).isEmpty();
+    }
+
+    private static void writeBack(StageState state, StateStore store) {
+        WriteBack entries = state.startWriteBack();
+        StoreUpdate update = new StoreUpdate();
+        entries.encodeInto(update, Long.MAX_VALUE);
+        update.applyTo(store);
+        entries.onWritten();
+    }
+
+    private static Map.@Nullable Entry<Integer, Long> toEntry(SortedMultiset.@Nullable Cursor cursor) {
+        return cursor == null ? null : Map.entry(Ints.fromByteArray(cursor.element()), cursor.weight());
+    }
+}

@@ -1,0 +1,113 @@
+package io.lockstep.protocol.view;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.analyzer.Analyzer;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.parser.SqlParser;
+import io.lockstep.sql.plan.BoundStatement;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.SortKey;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IndexLayoutTest {
+    private static final String PRICED_ORDERS =
+            "SELECT o.id, o.product_id, p.price, p.name FROM orders o JOIN products p ON p.id = o.product_id";
+
+    private Catalog catalog = Catalog.EMPTY;
+
+    @BeforeEach
+    void createTables() {
+        for (String definition : List.of(
+                "sellers (id bigint PRIMARY KEY, city text)",
+                "products (id bigint PRIMARY KEY, seller_id bigint, name text, price bigint, weight float8)",
+                "orders (id bigint PRIMARY KEY, product_id bigint, quantity bigint)")) {
+            catalog = catalog.apply(requireNonNull(
+                    ((Command.Ddl) analyze("CREATE TABLE " + definition).command()).change()));
+        }
+    }
+
+    @Test
+    void joinToUniqueKeyIsALookupWhoseDistributionFollowsThePartitioning() {
+        assertThat(describeLayout(PRICED_ORDERS, 0, 1))
+                .containsExactly(
+                        "Flat columns (from orders): id, product_id",
+                        "Lookup columns (from products; replicated): price, name");
+        assertThat(describeLayout(PRICED_ORDERS, 0, 4))
+                .contains("Lookup columns (from products; referenced): price, name");
+        assertThat(describeLayout(PRICED_ORDERS, 1, 4))
+                .contains("Lookup columns (from products; co-partitioned): price, name");
+    }
+
+    @Test
+    void onlyTheIndexedColumnOfAJoinedTableIsFlat() {
+        assertThat(describeLayout(PRICED_ORDERS, 2, 1))
+                .containsExactly(
+                        "Flat columns (from orders, products): id, product_id, price",
+                        "Lookup columns (from products; replicated): name");
+    }
+
+    @Test
+    void lookupsChainAndInnerJoinsCommute() {
+        String query =
+                "SELECT o.id, o.quantity * p.price AS total, s.city FROM products p JOIN orders o ON o.product_id = p.id LEFT JOIN sellers s ON s.id = p.seller_id";
+        assertThat(describeLayout(query, 0, 1))
+                .containsExactly(
+                        "Flat columns (from orders): id, total",
+                        "Lookup columns (from products; replicated): total",
+                        "Lookup columns (from sellers; replicated): city");
+    }
+
+    @Test
+    void groupKeyIsUniqueButAnOrdinaryColumnIsNot() {
+        assertThat(describeLayout(
+                        "SELECT p.id, t.n FROM products p LEFT JOIN (SELECT product_id, count(*) n FROM orders GROUP BY 1) t ON t.product_id = p.id",
+                        0,
+                        1))
+                .contains("Lookup columns (from orders; replicated): n");
+        assertThat(describeLayout(
+                        "SELECT p.id, o.quantity FROM products p LEFT JOIN orders o ON o.product_id = p.id", 0, 1))
+                .containsExactly("Flat columns (from products, orders): id, quantity");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id, now() FROM orders                   | now()
+            SELECT id FROM orders WHERE random() < 0.5     | random()
+            SELECT sum(weight) FROM products               | sum(double precision)
+            SELECT array_agg(id) FROM orders               | array_agg
+            SELECT (SELECT max(id) FROM orders) AS last_id | subquery
+            """)
+    void validatorNamesWhatCannotBeMaintained(String query, String construct) {
+        Plan plan = ((Command.Query) analyze(query).command()).plan();
+        assertThatThrownBy(() -> ViewQueryValidator.validate(plan))
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining(construct);
+    }
+
+    private List<String> describeLayout(String query, int keyColumn, int viewPartitionCount) {
+        BoundStatement statement = analyze(query);
+        IndexLayout layout = IndexLayout.plan(
+                ((Command.Query) statement.command()).plan(),
+                List.of(SortKey.ascending(keyColumn)),
+                false,
+                viewPartitionCount);
+        return LayoutPrinter.print(layout, Lists.transform(requireNonNull(statement.columns()), ResultColumn::name));
+    }
+
+    private BoundStatement analyze(String sql) {
+        return new Analyzer(catalog, Map.of(), EvaluationContext.EMPTY).analyze(SqlParser.parse(sql), List.of());
+    }
+}
