@@ -10,6 +10,7 @@ import io.lockstep.gateway.session.SequenceCache;
 import io.lockstep.pgwire.BufferPool;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.pgwire.ScramVerifier;
+import io.lockstep.protocol.audit.AuditClient;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.shard.ShardClient;
@@ -109,6 +110,7 @@ public final class Gateway {
                 new ShardClient(runtime, lane, cluster),
                 new ShardScanner(runtime, lane, cluster),
                 viewClients.apply(lane),
+                new AuditClient(runtime, lane, cluster),
                 new CutWaiters(cluster, loop),
                 resources);
     }

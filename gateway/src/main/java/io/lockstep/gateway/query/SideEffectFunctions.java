@@ -1,13 +1,17 @@
 package io.lockstep.gateway.query;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.math.LongMath;
 import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.SequenceCache;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.audit.AuditPlacement;
+import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.type.Jsonb;
 import java.util.Arrays;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +31,7 @@ final class SideEffectFunctions {
         return switch (name) {
             case "set_config" -> SideEffectFunctions::setConfig;
             case "nextval" -> SideEffectFunctions::advanceSequence;
+            case "lockstep.verify" -> SideEffectFunctions::verifyRelation;
             case "setval" -> SideEffectFunctions::setSequence;
             case "currval", "lastval" -> SideEffectFunctions::getCurrentValue;
             case "pg_advisory_lock", "pg_advisory_xact_lock" ->
@@ -53,6 +58,26 @@ final class SideEffectFunctions {
         }
         session.parameters().set(name, (String) arguments[1], arguments[2] instanceof Boolean isLocal && isLocal);
         return CompletableFuture.completedFuture(session.parameters().get(name));
+    }
+
+    private static CompletableFuture<String> verifyRelation(Session session, Object[] arguments) {
+        session.checkAccess(Privilege.ADMIN, "lockstep.verify()");
+        int relationId = (int) (long) arguments[0];
+        if (!AuditPlacement.listRelationIds(session.lane().cluster().metadata()).contains(relationId)) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "lockstep.verify() requires a view, or a table with an index that does not start with its shard key");
+        }
+        return session.cancellation()
+                .<AuditRecord>start(result ->
+                        session.lane().audits().verifyRelation(relationId, result::complete, Futures.failing(result)))
+                .thenApply(audit -> Jsonb.format(JsonNodeFactory.instance
+                        .objectNode()
+                        .put("view_name", audit.viewName())
+                        .put("cut", audit.cut())
+                        .put("row_count", audit.rowCount())
+                        .put("mismatch_count", audit.mismatchCount())
+                        .put("detail", audit.detail())));
     }
 
     private static CompletableFuture<Long> advanceSequence(Session session, Object[] arguments) {

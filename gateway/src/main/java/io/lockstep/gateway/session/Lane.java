@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.protocol.audit.AuditClient;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.shard.ShardClient;
@@ -18,5 +19,6 @@ public record Lane(
         ShardClient shards,
         ShardScanner scanner,
         ViewClient views,
+        AuditClient audits,
         CutWaiters cutWaiters,
         NodeResources resources) {}

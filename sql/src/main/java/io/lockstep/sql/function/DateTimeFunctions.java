@@ -55,9 +55,17 @@ final class DateTimeFunctions {
                 "-(date, date): int4",
                 (Long left, Long right) -> DateTimes.checkDate(left) - DateTimes.checkDate(right));
         functions.addBinary(
-                "+(date, time): timestamp",
-                (Long date, Long time) ->
-                        addInterval(DateTimes.convertDateToTimestamp(date), new Interval(0, 0, time), ZoneOffset.UTC));
+                "+(date, time): timestamp", (Long date, Long time) -> addToDate(date, new Interval(0, 0, time)));
+        functions.addBinary(
+                "+(date, interval): timestamp",
+                (Long date, Object interval) -> addToDate(date, Interval.fromValue(interval)));
+        functions.addBinary(
+                "+(interval, date): timestamp",
+                (Object interval, Long date) -> addToDate(date, Interval.fromValue(interval)));
+        functions.addBinary(
+                "-(date, interval): timestamp",
+                (Long date, Object interval) ->
+                        addToDate(date, Interval.fromValue(interval).negate()));
         functions.addBinary(
                 "-(time, time): interval", (Long left, Long right) -> new Interval(0, 0, left - right).toValue());
         functions.addBinary(
@@ -127,6 +135,10 @@ final class DateTimeFunctions {
 
     private static long getLocalTimestamp(EvaluationContext context) {
         return DateTimes.convertToLocal(context.getTransactionTimestamp(), context.getTimeZone());
+    }
+
+    private static long addToDate(long date, Interval interval) {
+        return addInterval(DateTimes.convertDateToTimestamp(date), interval, ZoneOffset.UTC);
     }
 
     private static long addDays(long date, long days) {

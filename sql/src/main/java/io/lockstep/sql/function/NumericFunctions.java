@@ -58,8 +58,10 @@ final class NumericFunctions {
         if (base.signum() == 0) {
             return computeRounded(0, minScale, _ -> exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO);
         }
+        double digitCount = estimateLog10(base.abs()) * exponent.doubleValue();
+        // As in PostgreSQL 15, a small result of an integer exponent gets no extra scale.
         BigDecimal magnitude = computeRounded(
-                estimateLog10(base.abs()) * exponent.doubleValue(),
+                isInteger && digitCount > -2 * Numerics.MAX_RESULT_SCALE ? Math.max(0, digitCount) : digitCount,
                 minScale,
                 context -> BigDecimalMath.pow(base.abs(), exponent, context));
         return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? magnitude.negate() : magnitude;

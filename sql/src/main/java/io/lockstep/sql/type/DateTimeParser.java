@@ -1,6 +1,7 @@
 package io.lockstep.sql.type;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.time.DateTimeException;
@@ -30,6 +31,8 @@ final class DateTimeParser {
     private static final Pattern OFFSET = Pattern.compile(" *([+-])(\\d{1,2}?)(?::?(\\d\\d)(?::(\\d\\d))?)?(?![\\d:])");
     private static final Pattern ERA = Pattern.compile(" *(bc|ad)\\b");
     private static final Pattern ZONE_NAME = Pattern.compile(" *([a-z][\\w/+:-]*)");
+    private static final ImmutableSet<String> RELATIVE_VALUES =
+            ImmutableSet.of("now", "today", "tomorrow", "yesterday");
     private static final int MAX_OFFSET_HOURS = 15;
 
     private final String input;
@@ -37,6 +40,7 @@ final class DateTimeParser {
     private final Matcher matcher;
     private int position;
     private int year;
+    private boolean hasTwoDigitYear;
     private int month;
     private int day;
 
@@ -54,6 +58,10 @@ final class DateTimeParser {
                     ? DateTimes.fromUnixMicros(0)
                     : text.startsWith("-") ? Long.MIN_VALUE : Long.MAX_VALUE;
             return kind == TypeKind.DATE ? DateTimes.convertTimestampToDate(timestamp) : timestamp;
+        }
+        if (RELATIVE_VALUES.contains(text)) {
+            throw SqlException.unsupported("the date or time value '" + text + "'")
+                    .withHint("Use now() or current_date.");
         }
         DateTimeParser parser = new DateTimeParser(input, text, kind);
         try {
@@ -102,7 +110,8 @@ final class DateTimeParser {
                 ? MONTH_PREFIXES.indexOf(matcher.group(monthGroup).substring(0, 3)) + 1
                 : readNumber(monthGroup);
         day = readNumber(6 - yearGroup - monthGroup);
-        if (matcher.group(yearGroup).length() <= 2) {
+        hasTwoDigitYear = matcher.group(yearGroup).length() <= 2;
+        if (hasTwoDigitYear) {
             year += year < 70 ? 2000 : 1900;
         }
         if (year == 0) {
@@ -132,7 +141,7 @@ final class DateTimeParser {
 
     private void parseEra() {
         if (year > 0 && consume(ERA) && matcher.group(1).equals("bc")) {
-            year = 1 - year;
+            year = 1 - (hasTwoDigitYear ? year % 100 : year);
         }
     }
 
