@@ -6,7 +6,9 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
+import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterStatus;
@@ -17,14 +19,21 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.sql.type.TypeNames;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -43,27 +52,32 @@ public final class SystemViews {
 
     private static final ImmutableMap<String, Definition> DEFINITIONS = ImmutableMap.of(
             "lockstep.shards",
-                    defineLocal(
-                            "shard_id int4, leader_node_id int4, commit_index int8, replica_node_ids text",
-                            SystemViews::listShards),
+            defineLocal(
+                    "shard_id int4, leader_node_id int4, commit_index int8, replica_node_ids text",
+                    SystemViews::listShards),
             "lockstep.nodes",
-                    defineLocal(
-                            "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
-                                    + "zone text, draining bool, sql_address text, http_address text",
-                            SystemViews::listNodes),
-            "lockstep.settings", defineLocal("name text, setting int4", SystemViews::listSettings),
+            defineLocal(
+                    "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
+                            + "zone text, draining bool, sql_address text, http_address text",
+                    SystemViews::listNodes),
+            "lockstep.catalog",
+            new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog),
+            "lockstep.sequences",
+            new Definition(parseColumns("sequence_name text, last_value int8"), SystemViews::listSequences),
+            "lockstep.settings",
+            defineLocal("name text, setting int4", SystemViews::listSettings),
             "lockstep.view_positions",
-                    defineRemote(
-                            "view_name text, partition_id int4, node_id int4, cut int8, shard_id int4, applied_index int8, lag_ms int8, generation int8",
-                            SystemViews::listPositions),
+            defineRemote(
+                    "view_name text, partition_id int4, node_id int4, cut int8, shard_id int4, applied_index int8, lag_ms int8, generation int8",
+                    SystemViews::listPositions),
             "lockstep.view_builds",
-                    defineRemote(
-                            "view_name text, generation int8, state text, rows_done int8, rows_total int8",
-                            SystemViews::listBuilds),
+            defineRemote(
+                    "view_name text, generation int8, state text, rows_done int8, rows_total int8",
+                    SystemViews::listBuilds),
             "lockstep.audits",
-                    defineRemote(
-                            "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text",
-                            (_, status) -> listAudits(status)));
+            defineRemote(
+                    "view_name text, cut int8, row_count int8, mismatch_count int8, finished_at timestamptz, detail text",
+                    (_, status) -> listAudits(status)));
 
     /** The columns of each view, by qualified name. */
     public static final ImmutableMap<String, List<ResultColumn>> COLUMNS =
@@ -78,6 +92,45 @@ public final class SystemViews {
                 ? definition.rows.apply(session)
                 : CompletableFuture.completedFuture(
                         requireNonNull(new SystemCatalog(session.transaction().getCatalog()).getRows(name), name));
+    }
+
+    /** Encodes the catalog for import and backup. Only an administrator gets the users and their verifiers. */
+    private static CompletableFuture<List<Object[]>> exportCatalog(Session session) {
+        Catalog catalog = session.transaction().getCatalog();
+        List<User> users = session.hasPrivilege(Privilege.ADMIN) ? catalog.users() : List.of();
+        byte[] definition = Codec.of(Catalog.class)
+                .encode(new Catalog(
+                        catalog.version(),
+                        catalog.nextId(),
+                        catalog.tables(),
+                        catalog.views(),
+                        catalog.indexes(),
+                        catalog.sequences(),
+                        users));
+        return CompletableFuture.completedFuture(
+                List.<Object[]>of(createRow(session.lane().cluster().metadata().clusterId(), definition)));
+    }
+
+    /** Lists the last value that any node has reserved, which an empty reservation reveals. */
+    private static CompletableFuture<List<Object[]>> listSequences(Session session) {
+        List<Object[]> rows = new ArrayList<>();
+        Iterator<Sequence> sequences =
+                session.transaction().getCatalog().sequences().iterator();
+        return Futures.repeatWhile(sequences::hasNext, () -> {
+                    Sequence sequence = sequences.next();
+                    return session.<Long>call((onResult, onError) -> session.lane()
+                                    .controller()
+                                    .allocateSequenceRange(sequence.id(), 0, 0, onResult::accept, onError))
+                            .thenAccept(count -> rows.add(
+                                    createRow(sequence.name(), count == 0 ? null : computeLastValue(sequence, count))));
+                })
+                .thenApply(_ -> rows);
+    }
+
+    private static long computeLastValue(Sequence sequence, long reservedCount) {
+        long value = LongMath.saturatedAdd(
+                sequence.start(), LongMath.saturatedMultiply(reservedCount - 1, sequence.increment()));
+        return Math.clamp(value, sequence.minValue(), sequence.maxValue());
     }
 
     private static Stream<Object[]> listShards(ClusterView cluster) {

@@ -3,9 +3,7 @@ package io.lockstep.sql.catalog;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.ResultColumn;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -69,12 +67,8 @@ final class CatalogEditor {
 
     private void restore(Catalog saved) {
         nextId = Math.max(nextId, saved.nextId());
-        // Users get new ids, because a saved relation may have the id of an existing user.
-        Map<String, User> users = new LinkedHashMap<>();
-        Stream.concat(getAll(User.class).stream(), saved.users().stream())
-                .forEach(user -> users.putIfAbsent(user.name(), user));
-        objects.values().removeIf(User.class::isInstance);
-        users.values().forEach(user -> put(new User(nextId++, user.name(), user.scramVerifier(), user.privilege())));
+        List<User> users = Stream.concat(getAll(User.class).stream(), saved.users().stream())
+                .toList();
         for (Table table : saved.tables()) {
             put(table.withStorageId(
                     objects.get(table.id()) instanceof Table existing ? existing.storageId() : nextId++));
@@ -82,6 +76,12 @@ final class CatalogEditor {
         Stream.of(saved.views(), saved.indexes(), saved.sequences())
                 .flatMap(List::stream)
                 .forEach(this::put);
+        // This also gives a new id to an existing user whose id a saved relation has taken.
+        for (User user : users) {
+            if (getAll(User.class).stream().noneMatch(other -> other.name().equals(user.name()))) {
+                apply(new CatalogChange.CreateUser(user.name(), user.scramVerifier(), user.privilege()));
+            }
+        }
     }
 
     private void alterTable(Table table, List<Sequence> newSequences) {
