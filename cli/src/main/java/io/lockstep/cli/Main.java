@@ -1,0 +1,56 @@
+package io.lockstep.cli;
+
+import io.lockstep.cli.cluster.ClusterCommand;
+import io.lockstep.cli.node.NodeCommand;
+import io.lockstep.sql.SqlException;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code lockstep} command. */
+@Command(
+        name = "lockstep",
+        description = "A sharded, replicated SQL store whose joined read views are always exact.",
+        scope = ScopeType.INHERIT,
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        usageHelpAutoWidth = true,
+        versionProvider = Main.class,
+        subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
+        })
+public final class Main implements IVersionProvider {
+    /** Distinct from 1, with which a command reports that a check failed. */
+    private static final int ERROR_EXIT_CODE = 2;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((error, _, _) -> reportError(error))
+                .execute(arguments));
+    }
+
+    @Override
+    public String[] getVersion() {
+        return new String[] {"Lockstep " + Main.class.getPackage().getImplementationVersion()};
+    }
+
+    private static int reportError(Exception error) {
+        Throwable cause = error instanceof ExecutionException && error.getCause() != null ? error.getCause() : error;
+        switch (cause) {
+            case FileSystemException _ -> System.err.println("lockstep: " + cause);
+            case IOException _, SQLException _, IllegalArgumentException _, SqlException _ ->
+                System.err.println("lockstep: " + cause.getMessage());
+            default -> LoggerFactory.getLogger(Main.class).error("The command failed", cause);
+        }
+        return ERROR_EXIT_CODE;
+    }
+}

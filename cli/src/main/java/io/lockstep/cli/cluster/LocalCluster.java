@@ -1,0 +1,224 @@
+package io.lockstep.cli.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
+import io.lockstep.cli.node.ClusterShapeOptions;
+import io.lockstep.cli.node.DataLossOption;
+import io.lockstep.cli.node.NodeCommand;
+import io.lockstep.cli.node.PropertyFiles;
+import io.lockstep.server.MemoryPlan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster of node processes on loopback. Its directory holds the settings, the secrets and, for each node, a
+ * configuration file, a log and a pid file beside the data directory, so that a data directory can be wiped.
+ */
+public final class LocalCluster {
+    public static final int DEFAULT_PORT = 5433;
+    static final int DEFAULT_NODE_COUNT = 3;
+    static final String HOST = "127.0.0.1";
+    private static final int MAX_SEED_COUNT = 3;
+    private static final int MAX_LOOP_COUNT = 8;
+    private static final long MAX_DEFAULT_MEMORY_BYTES = 8L << 30;
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+    private static final String SETTINGS_FILE = "cluster.properties";
+
+    private final Path directory;
+    private final Properties settings;
+    private final List<LocalNode> nodes;
+
+    private LocalCluster(Path directory, Properties settings) {
+        this.directory = directory;
+        this.settings = settings;
+        int port = Integer.parseInt(settings.getProperty("port", Integer.toString(DEFAULT_PORT)));
+        int count = Integer.parseInt(settings.getProperty("nodes", Integer.toString(DEFAULT_NODE_COUNT)));
+        checkArgument(count >= 1, "--nodes must be at least 1, not %s", count);
+        checkArgument(
+                port >= 1 && port + 3L * count <= 65536,
+                "--port %s leaves no room for 3 ports for each of %s nodes",
+                port,
+                count);
+        this.nodes = IntStream.range(0, count)
+                .mapToObj(id -> new LocalNode(directory, id, port + id, port + count + id, port + 2 * count + id))
+                .toList();
+    }
+
+    public static LocalCluster open(Path directory) throws IOException {
+        if (!Files.exists(directory.resolve(SETTINGS_FILE))) {
+            throw new IOException(directory + " holds no cluster; create one with `lockstep cluster start`");
+        }
+        return new LocalCluster(directory.toRealPath(), PropertyFiles.read(directory.resolve(SETTINGS_FILE)));
+    }
+
+    /** Opens or creates a cluster. {@code options} are those of {@code cluster start}, by name without dashes. */
+    public static LocalCluster configure(Path directory, Map<String, String> options) throws IOException {
+        boolean exists = Files.exists(directory.resolve(SETTINGS_FILE));
+        Properties settings = exists ? open(directory).settings : createDefaultSettings();
+        options.forEach((name, value) -> {
+            Object previous = settings.setProperty(name, value);
+            checkArgument(
+                    !exists || name.equals("node-memory") || value.equals(previous),
+                    "the cluster in %s was created with --%s %s, not %s",
+                    directory,
+                    name,
+                    previous,
+                    value);
+        });
+        LocalCluster cluster =
+                new LocalCluster(Files.createDirectories(directory).toRealPath(), settings);
+        var _ = cluster.getNodeMemory();
+        if (!exists) {
+            String password = generateSecret();
+            writePrivateFile(directory.resolve("password"), password);
+            writePrivateFile(directory.resolve("cluster-secret"), generateSecret());
+            writePrivateFile(cluster.urlFile(), formatUrl(password, cluster.nodes.subList(0, 1)));
+        }
+        if (!exists || !options.isEmpty()) {
+            PropertyFiles.write(directory.resolve(SETTINGS_FILE), settings);
+        }
+        return cluster;
+    }
+
+    public List<LocalNode> nodes() {
+        return nodes;
+    }
+
+    public Path urlFile() {
+        return directory.resolve("url");
+    }
+
+    /** Returns a URL that names every node. */
+    public String readMultiHostUrl() throws IOException {
+        return formatUrl(Files.readString(directory.resolve("password")).strip(), nodes);
+    }
+
+    public List<LocalNode.Status> getStatus() {
+        return nodes.parallelStream().map(LocalNode::getStatus).toList();
+    }
+
+    /** Starts the nodes that are down. Returns when they accept SQL and, unless that takes long, have caught up. */
+    public void start() throws IOException, InterruptedException {
+        start(new DataLossOption());
+    }
+
+    void start(DataLossOption dataLoss) throws IOException, InterruptedException {
+        List<LocalNode> stoppedNodes = nodes.stream()
+                .filter(node -> node.findProcess().isEmpty() && !dataLoss.isLost(node.id()))
+                .toList();
+        Map<LocalNode, Process> processes = new LinkedHashMap<>();
+        try {
+            for (LocalNode node : stoppedNodes) {
+                processes.put(node, node.start(createNodeConfig(), dataLoss.toArguments()));
+            }
+            if (!waitUntil(processes, LocalNode::acceptsSql, START_TIMEOUT)) {
+                throw new IOException("the nodes did not join within " + START_TIMEOUT.toSeconds()
+                        + " s; see the logs in " + directory);
+            }
+            waitUntil(processes, LocalNode::isReady, CATCH_UP_TIMEOUT);
+        } catch (IOException e) {
+            processes.values().forEach(Process::destroyForcibly);
+            throw e;
+        }
+    }
+
+    public void stop() throws InterruptedException {
+        nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+        for (LocalNode node : nodes) {
+            node.awaitExit();
+        }
+    }
+
+    private static boolean waitUntil(
+            Map<LocalNode, Process> processes, Predicate<LocalNode> condition, Duration timeout)
+            throws IOException, InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (stopwatch.elapsed().compareTo(timeout) < 0) {
+            for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
+                if (!entry.getValue().isAlive()) {
+                    throw new IOException(entry.getKey().describeExit());
+                }
+            }
+            if (processes.keySet().stream().allMatch(condition)) {
+                return true;
+            }
+            Thread.sleep(LocalNode.POLL_INTERVAL);
+        }
+        return false;
+    }
+
+    private static Properties createDefaultSettings() {
+        Properties settings = new Properties();
+        settings.setProperty("port", Integer.toString(DEFAULT_PORT));
+        settings.setProperty("nodes", Integer.toString(DEFAULT_NODE_COUNT));
+        picocli.CommandLine.Model.CommandSpec.forAnnotatedObject(new ClusterShapeOptions())
+                .options()
+                .forEach(option -> settings.setProperty(
+                        option.longestName().substring("--".length()),
+                        option.getValue().toString()));
+        return settings;
+    }
+
+    private MemoryPlan getNodeMemory() {
+        String configured = settings.getProperty("node-memory");
+        return new MemoryPlan(
+                configured != null
+                        ? Long.parseLong(configured)
+                        : Math.min(MAX_DEFAULT_MEMORY_BYTES, NodeCommand.getMachineMemoryBytes() / 2 / nodes.size()));
+    }
+
+    private Properties createNodeConfig() {
+        Properties config = new Properties();
+        config.putAll(settings);
+        config.keySet().removeAll(List.of("port", "nodes", "node-memory"));
+        config.setProperty(
+                "seeds",
+                nodes.stream()
+                        .limit(MAX_SEED_COUNT)
+                        .map(seed -> seed.id() + "=" + HOST + ":" + seed.peerPort())
+                        .collect(Collectors.joining(",")));
+        config.setProperty("initial-nodes", Integer.toString(nodes.size()));
+        config.setProperty("memory", Long.toString(getNodeMemory().processBytes()));
+        config.setProperty(
+                "threads",
+                Integer.toString(
+                        Math.clamp(Runtime.getRuntime().availableProcessors() / nodes.size(), 1, MAX_LOOP_COUNT)));
+        config.setProperty("password-file", directory.resolve("password").toString());
+        config.setProperty(
+                "cluster-secret-file", directory.resolve("cluster-secret").toString());
+        return config;
+    }
+
+    private static String formatUrl(String password, List<LocalNode> nodes) {
+        return nodes.stream()
+                .map(node -> HOST + ":" + node.sqlPort())
+                .collect(Collectors.joining(",", "postgresql://lockstep:" + password + "@", "/lockstep"));
+    }
+
+    private static String generateSecret() {
+        byte[] bytes = new byte[16];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    private static void writePrivateFile(Path file, String content) throws IOException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, content + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    }
+}

@@ -1,0 +1,250 @@
+package io.lockstep.cli.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.net.HostAndPort;
+import com.sun.management.OperatingSystemMXBean;
+import io.lockstep.gateway.Gateway;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.system.ClusterSecret;
+import io.lockstep.runtime.system.PeerSettings;
+import io.lockstep.server.MemoryPlan;
+import io.lockstep.server.NodeConfig;
+import io.lockstep.server.NodeProcess;
+import io.lockstep.server.ProcessConfig;
+import io.lockstep.server.ProcessConfig.ListenAddresses;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one node in the foreground. */
+@Command(
+        name = "node",
+        header = "Run one node in the foreground.",
+        description =
+                "An option such as --data-dir can also be set as LOCKSTEP_DATA_DIR, or as data-dir in the configuration file.",
+        defaultValueProvider = NodeDefaults.class)
+public final class NodeCommand implements Callable<Integer> {
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=10",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+IgnoreUnrecognizedVMOptions",
+            "-XX:+UseTransparentHugePages",
+            "-XX:+PerfDisableSharedMem",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    @Option(names = "--config", paramLabel = "FILE", description = "A file of key=value lines.")
+    @Nullable
+    Path configFile;
+
+    @Option(
+            names = "--node-id",
+            required = true,
+            paramLabel = "N",
+            showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+            description = "Unique in the cluster, and fixed for a data directory.")
+    int nodeId;
+
+    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Where the node keeps its data.")
+    Path dataDirectory;
+
+    @Option(
+            names = "--seeds",
+            required = true,
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "ID=HOST:PORT",
+            description = "The peer addresses of the first controller voters; the same on every node.")
+    Map<Integer, String> seeds;
+
+    @Option(
+            names = "--roles",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "ROLE",
+            defaultValue = "controller,shard,projector,view,gateway",
+            description = "The work that this node accepts.")
+    List<Role> roles;
+
+    @Option(names = "--zone", paramLabel = "NAME", description = "The failure zone.")
+    String zone = "default";
+
+    @Option(names = "--listen", paramLabel = "HOST", description = "The address to bind.")
+    String listenHost = "127.0.0.1";
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "The host at which others reach this node. Default: --listen.")
+    @Nullable
+    String advertisedHost;
+
+    @Option(names = "--sql-port", paramLabel = "PORT", description = "For PostgreSQL clients.")
+    int sqlPort = 5433;
+
+    @Option(names = "--peer-port", paramLabel = "PORT", description = "For other nodes.")
+    int peerPort = 5434;
+
+    @Option(names = "--http-port", paramLabel = "PORT", description = "For metrics, health checks and the console.")
+    int httpPort = 5435;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            converter = ByteSizeConverter.class,
+            description = "For the whole process. Default: 80%% of the machine.")
+    @Nullable
+    Long memoryBytes;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops; one per core is best.")
+    int loopCount = Math.min(Runtime.getRuntime().availableProcessors(), NodeRuntime.LANE_COUNT);
+
+    @Option(
+            names = "--cluster-secret-file",
+            paramLabel = "FILE",
+            description = "The secret by which nodes authenticate each other. Alternative: LOCKSTEP_CLUSTER_SECRET.")
+    @Nullable
+    Path clusterSecretFile;
+
+    @Option(
+            names = "--password-file",
+            paramLabel = "FILE",
+            description = "The initial password of the user lockstep. Alternative: LOCKSTEP_PASSWORD.")
+    @Nullable
+    Path passwordFile;
+
+    @Option(
+            names = "--tls-certificate",
+            paramLabel = "FILE",
+            description = "The PEM certificate chain for clients and the console.")
+    @Nullable
+    File certificateFile;
+
+    @Option(names = "--tls-key", paramLabel = "FILE", description = "Its PEM private key.")
+    @Nullable
+    File keyFile;
+
+    @Option(
+            names = "--peer-tls-on-loopback",
+            description = "Encrypt peer traffic on loopback too, as it always is elsewhere.")
+    boolean peerTlsOnLoopback;
+
+    @Option(
+            names = "--initial-nodes",
+            paramLabel = "N",
+            description = "A new cluster places its shards once this many nodes have joined. Default: the seed count.")
+    @Nullable
+    Integer initialNodeCount;
+
+    @Mixin
+    ClusterShapeOptions shape;
+
+    @Mixin
+    DataLossOption dataLoss;
+
+    @Option(names = "--print-jvm-options", hidden = true)
+    boolean printsJvmOptions;
+
+    public static long getMachineMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        MemoryPlan memory = new MemoryPlan(memoryBytes != null ? memoryBytes : getMachineMemoryBytes() * 8 / 10);
+        if (printsJvmOptions) {
+            System.out.println(String.join(
+                    " ",
+                    Iterables.concat(
+                            JVM_OPTIONS, memory.toJvmOptions(), List.of("-XX:ActiveProcessorCount=" + loopCount))));
+        } else {
+            NodeProcess.run(createConfig(memory));
+        }
+        return 0;
+    }
+
+    private ProcessConfig createConfig(MemoryPlan memory) throws IOException {
+        ListenAddresses listen = new ListenAddresses(
+                new InetSocketAddress(listenHost, sqlPort),
+                new InetSocketAddress(listenHost, peerPort),
+                new InetSocketAddress(listenHost, httpPort));
+        checkArgument(!listen.sql().isUnresolved(), "--listen %s does not resolve", listenHost);
+        checkArgument(
+                advertisedHost != null || !listen.sql().getAddress().isAnyLocalAddress(),
+                "--listen %s needs --advertise",
+                listenHost);
+        checkArgument(nodeId >= 0, "--node-id must not be negative");
+        checkArgument(
+                !seeds.containsKey(nodeId) || roles.contains(Role.CONTROLLER),
+                "node %s is a seed, so --roles must include controller",
+                nodeId);
+        seeds.forEach((id, address) -> checkArgument(
+                HostAndPort.fromString(address).hasPort(), "the address %s of seed %s has no port", address, id));
+        NodeDescriptor descriptor = new NodeDescriptor(
+                nodeId,
+                List.copyOf(roles),
+                zone,
+                formatAddress(peerPort),
+                formatAddress(sqlPort),
+                formatAddress(httpPort));
+        NodeConfig node = new NodeConfig(
+                descriptor,
+                seeds.keySet().stream().sorted().toList(),
+                initialNodeCount != null ? initialNodeCount : seeds.size(),
+                shape.toSettings(),
+                Gateway.createInitialCatalog(readSecret("password", passwordFile), new SecureRandom()),
+                memory.heapBytes(),
+                dataLoss.applyTo(ReplicationOptions.forMemoryBudget(memory.replicationBytes())));
+        PeerSettings peers = new PeerSettings(
+                nodeId,
+                descriptor.peerAddress(),
+                new ClusterSecret(readSecret("cluster-secret", clusterSecretFile)),
+                peerTlsOnLoopback);
+        return new ProcessConfig(node, dataDirectory, loopCount, memory, peers, seeds, listen, loadClientTls());
+    }
+
+    private String formatAddress(int port) {
+        return HostAndPort.fromParts(advertisedHost != null ? advertisedHost : listenHost, port)
+                .toString();
+    }
+
+    private @Nullable SslContext loadClientTls() throws IOException {
+        checkArgument(
+                (certificateFile == null) == (keyFile == null),
+                "--tls-certificate and --tls-key must be given together");
+        return certificateFile == null
+                ? null
+                : SslContextBuilder.forServer(certificateFile, keyFile).build();
+    }
+
+    private static String readSecret(String name, @Nullable Path file) throws IOException {
+        String secret =
+                file != null ? Files.readString(file).strip() : Strings.nullToEmpty(NodeDefaults.readEnvironment(name));
+        checkArgument(
+                !secret.isEmpty(),
+                "a node authenticates its clients and peers: give --%s-file or set %s",
+                name,
+                NodeDefaults.toVariableName(name));
+        return secret;
+    }
+}

@@ -1,0 +1,51 @@
+package io.lockstep.cli.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CaseFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** Supplies an option that is not on the command line from the environment, or else from the configuration file. */
+public final class NodeDefaults implements IDefaultValueProvider {
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+        OptionSpec option = (OptionSpec) argument;
+        if (option.usageHelp() || option.versionHelp()) {
+            return null;
+        }
+        String name = option.longestName().substring("--".length());
+        String fromEnvironment = readEnvironment(name);
+        return fromEnvironment != null
+                ? fromEnvironment
+                : readConfigFile(option).getProperty(name);
+    }
+
+    static @Nullable String readEnvironment(String optionName) {
+        return System.getenv(toVariableName(optionName));
+    }
+
+    public static String toVariableName(String optionName) {
+        return "LOCKSTEP_" + CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_UNDERSCORE, optionName);
+    }
+
+    private static Properties readConfigFile(OptionSpec option) {
+        Path fromCommandLine = option.command().findOption("config").getValue();
+        String file = fromCommandLine != null ? fromCommandLine.toString() : readEnvironment("config");
+        try {
+            Properties properties = file == null ? new Properties() : PropertyFiles.read(Path.of(file));
+            for (String key : properties.stringPropertyNames()) {
+                checkArgument(option.command().findOption(key) != null, "unknown setting '%s'", key);
+            }
+            return properties;
+        } catch (IOException | IllegalArgumentException e) {
+            throw new picocli.CommandLine.ParameterException(
+                    option.command().commandLine(), "Cannot use the configuration file " + file + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.lockstep.cli.node;
+
+import com.google.common.base.CharMatcher;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+
+/** Reads and writes {@code key=value} files. */
+public final class PropertyFiles {
+    private PropertyFiles() {}
+
+    public static Properties read(Path file) throws IOException {
+        Properties properties = new Properties();
+        properties.load(new StringReader(CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(file))));
+        properties.replaceAll((_, value) -> value.toString().strip());
+        return properties;
+    }
+
+    public static void write(Path file, Properties properties) throws IOException {
+        try (BufferedWriter writer = Files.newBufferedWriter(file)) {
+            properties.store(writer, null);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.lockstep.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+
+/** Divides the memory limit of a node process among the heap, socket buffers, the state stores and the JVM itself. */
+public record MemoryPlan(long processBytes) {
+    private static final long MIN_PROCESS_BYTES = 512L << 20;
+    private static final long JVM_OVERHEAD_BYTES = 200L << 20;
+
+    public MemoryPlan {
+        checkArgument(
+                processBytes >= MIN_PROCESS_BYTES, "a node needs at least 512m of memory, not %sm", processBytes >> 20);
+    }
+
+    public long heapBytes() {
+        return computeShare(70);
+    }
+
+    /** Returns the part of the heap for the shared log's cache and index. */
+    public long replicationBytes() {
+        return heapBytes() / 16;
+    }
+
+    public long stateStoreBytes() {
+        return computeShare(15);
+    }
+
+    public List<String> toJvmOptions() {
+        return List.of(
+                "-Xmx" + (heapBytes() >> 20) + "m", "-Xms" + (heapBytes() >> 20) + "m", "-XX:+ExitOnOutOfMemoryError");
+    }
+
+    private long computeShare(int percent) {
+        return (processBytes - JVM_OVERHEAD_BYTES) * percent / 100;
+    }
+}

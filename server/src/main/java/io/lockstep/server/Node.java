@@ -1,0 +1,111 @@
+package io.lockstep.server;
+
+import io.lockstep.audit.AuditHost;
+import io.lockstep.controller.ClusterBootstrap;
+import io.lockstep.controller.ControllerHost;
+import io.lockstep.gateway.Gateway;
+import io.lockstep.projector.ProjectorHost;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.view.LocalViews;
+import io.lockstep.protocol.view.client.RoutingViewClient;
+import io.lockstep.replication.RaftHost;
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.shard.ShardHost;
+import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.view.ViewHost;
+import java.io.IOException;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Wires the roles of one node. The same class runs in a real process and in the simulator. */
+public final class Node {
+    private static final int AUDIT_HEAP_PERCENT = 8;
+
+    private final NodeRuntime runtime;
+    private final StateStoreFactory stores;
+    private final NodeConfig config;
+    private final RaftHost replication;
+    private volatile @Nullable ControllerHost controller;
+    private volatile @Nullable Function<Connection, ConnectionHandler> clientAcceptor;
+
+    private Node(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config) throws IOException {
+        this.runtime = runtime;
+        this.stores = stores;
+        this.config = config;
+        this.replication = RaftHost.open(
+                runtime, Service.REPLICATION.addressOn(runtime.nodeId()).endpointId(), config.replication());
+    }
+
+    /**
+     * Recovers from disk and starts joining the cluster. Call it on lane 0, or before the loops run.
+     *
+     * @param secretRandom the thread-safe source of salts, nonces and cancel keys
+     */
+    public static Node start(
+            NodeRuntime runtime, StateStoreFactory stores, NodeConfig config, RandomGenerator secretRandom)
+            throws IOException {
+        Node node = new Node(runtime, stores, config);
+        ClusterBootstrap bootstrap = new ClusterBootstrap(
+                config.seedIds(), config.initialNodeCount(), config.initialSettings(), config.initialCatalog());
+        ControllerHost.start(
+                runtime,
+                node.replication,
+                bootstrap,
+                config.descriptor(),
+                joined -> node.startRoles(joined, secretRandom));
+        return node;
+    }
+
+    /** Returns this node's link to the controller, once it has joined the cluster. Thread-safe. */
+    public @Nullable ControllerHost controller() {
+        return controller;
+    }
+
+    /** Returns the acceptor of client connections, once this node has joined the cluster. Thread-safe. */
+    public @Nullable Function<Connection, ConnectionHandler> clientAcceptor() {
+        return clientAcceptor;
+    }
+
+    /** Returns whether every replica on this node has caught up. Thread-safe. */
+    public boolean isCaughtUp() {
+        return controller != null && controller.isCaughtUp();
+    }
+
+    private void startRoles(ControllerHost joined, RandomGenerator secretRandom) {
+        ClusterView cluster = joined.clusterView();
+        StatusReporter reporter = joined.statusReporter();
+        if (config.hasRole(Role.SHARD)) {
+            var _ = new ShardHost(runtime, replication, stores, cluster, reporter, config.getMemoryBudget(Role.SHARD));
+        }
+        if (config.hasRole(Role.PROJECTOR)) {
+            ProjectorHost projector =
+                    new ProjectorHost(runtime, stores, cluster, reporter, config.getMemoryBudget(Role.PROJECTOR));
+            reporter.addCaughtUpCondition(projector::isCaughtUp);
+        }
+        LocalViews views = startViews(cluster, reporter);
+        AuditHost.start(runtime, cluster, config.heapBytes() * AUDIT_HEAP_PERCENT / 100);
+        Gateway gateway = new Gateway(
+                runtime,
+                cluster,
+                lane -> new RoutingViewClient(runtime, lane, cluster, views),
+                secretRandom,
+                config.getMemoryBudget(Role.GATEWAY));
+        clientAcceptor = gateway::accept;
+        controller = joined;
+    }
+
+    private LocalViews startViews(ClusterView cluster, StatusReporter reporter) {
+        if (!config.hasRole(Role.VIEW)) {
+            return LocalViews.NONE;
+        }
+        ViewHost views = new ViewHost(runtime, cluster, reporter, stores, config.getMemoryBudget(Role.VIEW));
+        reporter.addCaughtUpCondition(views::isCaughtUp);
+        return views;
+    }
+}

@@ -1,0 +1,89 @@
+package io.lockstep.server;
+
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.Connection;
+import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.system.SystemDisk;
+import io.lockstep.runtime.system.SystemRuntime;
+import io.lockstep.server.http.HttpService;
+import io.lockstep.storage.RocksStateStoreFactory;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.rocksdb.NativeLibraryLoader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} on real threads, sockets and files. A node has no orderly shutdown: every stop is a crash. */
+public final class NodeProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final Duration JOIN_POLL_INTERVAL = Duration.ofMillis(20);
+    /** With this many loops, the log and the projector each get one that serves no clients. */
+    private static final int MIN_LOOPS_FOR_DEDICATED_LANES = 6;
+
+    private NodeProcess() {}
+
+    /** Runs until the process ends. */
+    public static void run(ProcessConfig config) throws IOException, InterruptedException {
+        Path directory = config.dataDirectory().toAbsolutePath();
+        try (var _ = new DataDirectory(directory, config.peers().nodeId())) {
+            PrometheusMeterRegistry metrics = createMetrics(directory);
+            SystemRuntime runtime =
+                    new SystemRuntime(config.peers(), config.loopCount(), new SystemDisk(directory), metrics);
+            config.seeds().forEach(runtime.network()::setPeerAddress);
+            // By default RocksDB unpacks into a new temporary file, which every crash would leave behind.
+            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            Node node = Node.start(
+                    runtime,
+                    new RocksStateStoreFactory(
+                            directory.resolve("stores"), config.memory().stateStoreBytes()),
+                    config.node(),
+                    new SecureRandom());
+            runtime.start();
+            runtime.listenForPeers(config.listen().peer());
+            HttpService.start(config.listen().http(), node, metrics);
+            LOG.info("Node {} is joining the cluster through {}", runtime.nodeId(), config.seeds());
+            runtime.listenForClients(
+                    config.listen().sql(), selectClientLanes(config), config.clientTls(), awaitClientAcceptor(node));
+            LOG.info(
+                    "Node {} accepts SQL connections on {}",
+                    runtime.nodeId(),
+                    config.node().descriptor().sqlAddress());
+            Thread.currentThread().join();
+        }
+    }
+
+    private static Function<Connection, ConnectionHandler> awaitClientAcceptor(Node node) throws InterruptedException {
+        while (node.clientAcceptor() == null) {
+            Thread.sleep(JOIN_POLL_INTERVAL);
+        }
+        return node.clientAcceptor();
+    }
+
+    private static List<Integer> selectClientLanes(ProcessConfig config) {
+        boolean hasWritePath =
+                config.node().hasRole(Role.SHARD) || config.node().hasRole(Role.PROJECTOR);
+        int firstLane = hasWritePath && config.loopCount() >= MIN_LOOPS_FOR_DEDICATED_LANES ? Service.VIEW.lane() : 0;
+        return IntStream.range(firstLane, config.loopCount()).boxed().toList();
+    }
+
+    private static PrometheusMeterRegistry createMetrics(Path directory) {
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        new JvmMemoryMetrics().bindTo(registry);
+        new JvmGcMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new DiskSpaceMetrics(directory.toFile()).bindTo(registry);
+        return registry;
+    }
+}

@@ -1,0 +1,27 @@
+package io.lockstep.server;
+
+import io.lockstep.runtime.system.PeerSettings;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node process needs beyond its {@link NodeConfig}.
+ *
+ * @param seeds the peer address of each seed, by node id
+ * @param clientTls null if clients cannot use TLS
+ */
+public record ProcessConfig(
+        NodeConfig node,
+        Path dataDirectory,
+        int loopCount,
+        MemoryPlan memory,
+        PeerSettings peers,
+        Map<Integer, String> seeds,
+        ListenAddresses listen,
+        @Nullable SslContext clientTls) {
+    /** The sockets of a node. */
+    public record ListenAddresses(InetSocketAddress sql, InetSocketAddress peer, InetSocketAddress http) {}
+}

@@ -1,0 +1,168 @@
+package io.lockstep.testing.process;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A cluster of real processes in a temporary directory, driven through {@code bin/lockstep} as a user would. */
+public final class TestCluster implements AutoCloseable {
+    private final Path directory = Files.createTempDirectory("lockstep-test");
+    private final PortRange ports = PortRange.reserve();
+    private final Thread shutdownHook = new Thread(this::stop);
+
+    private TestCluster() throws IOException {}
+
+    /** Starts a cluster with {@code options} of {@code cluster start}. Nodes get 1500m unless the options say more. */
+    public static TestCluster start(String... options) throws IOException {
+        TestCluster cluster = new TestCluster();
+        List<String> arguments = new ArrayList<>(List.of(options));
+        Collections.addAll(arguments, "--port", Integer.toString(cluster.getSqlPort(0)));
+        if (!arguments.contains("--node-memory")) {
+            Collections.addAll(arguments, "--node-memory", "1500m");
+        }
+        Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+        cluster.runClusterCommand("start", arguments.toArray(String[]::new));
+        return cluster;
+    }
+
+    public Path directory() {
+        return directory;
+    }
+
+    public Path getDataDirectory(int nodeId) {
+        return directory.resolve("node-" + nodeId);
+    }
+
+    public int getSqlPort(int nodeId) {
+        return ports.firstPort() + nodeId;
+    }
+
+    public String getPassword() {
+        return readFile("password");
+    }
+
+    /** Returns the libpq URL of the given nodes. */
+    public String getUrl(int... nodeIds) {
+        return "postgresql://lockstep:" + getPassword() + "@" + formatHosts(nodeIds) + "/lockstep";
+    }
+
+    public String getJdbcUrl(int... nodeIds) {
+        return "jdbc:postgresql://" + formatHosts(nodeIds) + "/lockstep?user=lockstep&password=" + getPassword();
+    }
+
+    public Connection connect(int nodeId) throws SQLException {
+        return DriverManager.getConnection(getJdbcUrl(nodeId));
+    }
+
+    /** Runs {@code statements} on a new connection to node 0. */
+    public void execute(String... statements) throws SQLException {
+        try (Connection connection = connect(0);
+                Statement statement = connection.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
+        }
+    }
+
+    /** Returns the {@code nodes} array of {@code cluster status --json}. */
+    public JsonNode getStatus() throws IOException {
+        return new ObjectMapper()
+                .readTree(runClusterCommand("status", "--json"))
+                .get("nodes");
+    }
+
+    /** Sends a signal such as {@code KILL}, {@code STOP} or {@code CONT} to a node. */
+    public void sendSignal(int nodeId, String signal) {
+        Commands.run("sh", "-c", "kill -" + signal + " " + readFile("node-" + nodeId + ".pid"))
+                .requireSuccess();
+    }
+
+    public void killNode(int nodeId) throws IOException {
+        sendSignal(nodeId, "KILL");
+        waitForState(nodeId, "down");
+    }
+
+    /** Starts the nodes that are down, and waits until all nodes are up. */
+    public void startStoppedNodes() throws IOException {
+        runClusterCommand("start");
+        for (JsonNode node : getStatus()) {
+            if (!node.get("state").asText().equals("up")) {
+                waitForState(node.get("id").asInt(), "up");
+            }
+        }
+    }
+
+    public void stop() {
+        runClusterCommand("stop");
+    }
+
+    public void restart() throws IOException {
+        stop();
+        startStoppedNodes();
+    }
+
+    /** Stops the cluster and deletes its data. The node logs move to {@code testing/target/cluster-logs}. */
+    @Override
+    public void close() throws IOException {
+        try (ports) {
+            stop();
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            Path logDirectory = Files.createDirectories(
+                    Commands.PROJECT_ROOT.resolve("testing/target/cluster-logs").resolve(directory.getFileName()));
+            try (DirectoryStream<Path> logs = Files.newDirectoryStream(directory, "*.log")) {
+                for (Path log : logs) {
+                    Files.move(log, logDirectory.resolve(log.getFileName()));
+                }
+            }
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    private void waitForState(int nodeId, String state) throws IOException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (!getStatus().get(nodeId).get("state").asText().equals(state)) {
+            checkState(stopwatch.elapsed().toMinutes() < 5, "node %s in %s is not %s", nodeId, directory, state);
+        }
+    }
+
+    private String runClusterCommand(String subcommand, String... options) {
+        return Commands.runLockstep(ObjectArrays.concat(
+                        new String[] {"cluster", subcommand, "--data-dir", directory.toString()},
+                        options,
+                        String.class))
+                .requireSuccess();
+    }
+
+    private String formatHosts(int... nodeIds) {
+        return IntStream.of(nodeIds)
+                .mapToObj(nodeId -> "127.0.0.1:" + getSqlPort(nodeId))
+                .collect(Collectors.joining(","));
+    }
+
+    private String readFile(String name) {
+        try {
+            return Files.readString(directory.resolve(name)).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
