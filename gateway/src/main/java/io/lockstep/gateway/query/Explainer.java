@@ -1,22 +1,23 @@
 package io.lockstep.gateway.query;
 
+import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.protocol.view.LayoutPrinter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.View;
-import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.PlanPrinter;
+import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.ScanQuery;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 
 /** EXPLAIN: the plan, and for each scan where its rows come from and how consistent they are. */
 public final class Explainer {
@@ -86,13 +87,6 @@ public final class Explainer {
     private static List<String> describeLayout(View view, DataflowDefinition definition) {
         IndexLayout layout =
                 IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
-        StringJoiner flat = new StringJoiner(", ", "Flat columns: ", "").setEmptyValue("Flat columns: (none)");
-        StringJoiner lookup = new StringJoiner(", ", "Lookup columns: ", "").setEmptyValue("Lookup columns: (none)");
-        for (int i = 0; i < layout.outputs().size(); i++) {
-            boolean isFlat =
-                    Expressions.getReferencedColumns(layout.outputs().get(i)).length() <= layout.spineColumnCount();
-            (isFlat ? flat : lookup).add(view.columns().get(i).name());
-        }
-        return List.of(flat.toString(), lookup.toString());
+        return LayoutPrinter.print(layout, Lists.transform(view.columns(), ResultColumn::name));
     }
 }

@@ -90,10 +90,14 @@ final class SideEffectFunctions {
             return CompletableFuture.completedFuture(recordValue(session, sequence, sequence.getValue(callCount)));
         }
         int rangeSize = cache.chooseRangeSize(sequence.id());
-        return allocateRange(session, sequence, 0, rangeSize).thenApply(first -> {
-            cache.addRange(sequence.id(), first, rangeSize, nowNanos);
-            return recordValue(session, sequence, sequence.getValue(first));
-        });
+        return publishSequence(session, sequence)
+                .thenCompose(_ -> session.<Long>call((onResult, onError) -> session.lane()
+                        .controller()
+                        .allocateSequenceRange(sequence.id(), Long.MIN_VALUE, rangeSize, onResult::accept, onError)))
+                .thenApply(first -> {
+                    cache.addRange(sequence.id(), first, rangeSize, nowNanos);
+                    return recordValue(session, sequence, sequence.getValue(first));
+                });
     }
 
     private static CompletableFuture<Long> setSequence(Session session, Object[] arguments) {
@@ -110,16 +114,11 @@ final class SideEffectFunctions {
         long callCount = isCalled
                 ? LongMath.saturatedAdd(Math.floorDiv(distance, sequence.increment()), 1)
                 : Math.ceilDiv(distance, sequence.increment());
-        return allocateRange(session, sequence, Math.max(0, callCount), 0)
-                .thenCompose(next -> {
-                    if (next > callCount) {
-                        session.sendWarning(
-                                SqlState.WARNING,
-                                "sequence \"" + sequence.name() + "\" never moves backward, and continues from "
-                                        + sequence.getValue(next));
-                    }
-                    return session.sleep(SequenceCache.RANGE_LIFETIME_NANOS);
-                })
+        return publishSequence(session, sequence)
+                .thenCompose(_ -> session.<Void>call((onDone, onError) -> session.lane()
+                        .controller()
+                        .setSequenceCallCount(sequence.id(), callCount, () -> onDone.accept(null), onError)))
+                .thenCompose(_ -> session.sleep(SequenceCache.RANGE_LIFETIME_NANOS))
                 .thenApply(_ -> isCalled ? recordValue(session, sequence, value) : value);
     }
 
@@ -136,14 +135,11 @@ final class SideEffectFunctions {
         return CompletableFuture.completedFuture(value);
     }
 
-    private static CompletableFuture<Long> allocateRange(
-            Session session, Sequence sequence, long minimumCallCount, int size) {
+    /** Publishes {@code sequence} if the current transaction block has created it. */
+    private static CompletableFuture<Void> publishSequence(Session session, Sequence sequence) {
         boolean isUnpublished = session.transaction().hasUnpublishedSchema()
                 && session.lane().cluster().metadata().catalog().findSequence(sequence.id()) == null;
-        return (isUnpublished ? session.transaction().getSchemaChanges().publishEarly() : Futures.DONE)
-                .thenCompose(_ -> session.<Long>call((onResult, onError) -> session.lane()
-                        .controller()
-                        .allocateSequenceRange(sequence.id(), minimumCallCount, size, onResult::accept, onError)));
+        return isUnpublished ? session.transaction().getSchemaChanges().publishEarly() : Futures.DONE;
     }
 
     private static Sequence getSequence(Session session, Object[] arguments) {

@@ -9,11 +9,13 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.view.ViewQueryValidator;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
@@ -33,6 +35,7 @@ final class AdminCommands {
         if (change == null) {
             return Futures.DONE;
         }
+        validateViews(change);
         List<SchemaChanges.Validation> validations = Stream.ofNullable(ddl.validation())
                 .map(validation -> new SchemaChanges.Validation(
                         () -> Futures.forEach(validation.checks(), check -> checkRows(session, check)),
@@ -101,5 +104,14 @@ final class AdminCommands {
                 .exceptionallyCompose(failure -> Futures.isError(failure, ShardResult.STALE_PLAN)
                         ? checkRows(session, check)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static void validateViews(CatalogChange change) {
+        switch (change) {
+            case CatalogChange.CreateView(View view) -> ViewQueryValidator.validate(view.plan());
+            case CatalogChange.ReplaceView(View view) -> ViewQueryValidator.validate(view.plan());
+            case CatalogChange.Batch batch -> batch.changes().forEach(AdminCommands::validateViews);
+            default -> {}
+        }
     }
 }
