@@ -3,7 +3,6 @@ package io.lockstep.projector;
 import io.lockstep.projector.input.ShardInputs;
 import io.lockstep.projector.stage.StageServices;
 import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.rpc.RpcEndpoint;
@@ -27,7 +26,6 @@ record ProjectorServices(
     }
 
     List<Integer> getReplicaNodeIds(long dataflowId, int partition) {
-        Dataflow dataflow = cluster.metadata().dataflows().get(dataflowId);
-        return dataflow == null ? List.of() : dataflow.projectorNodeIds().get(partition);
+        return cluster.metadata().getProjectorNodeIds(dataflowId, partition);
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
-import io.lockstep.projector.operator.ViewChanges;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.stream.ChangeFormat;
@@ -61,7 +60,7 @@ final class ViewModel implements StreamSubscriber.Listener {
 
     Stream<String> listErrorStates() {
         return errors.stream()
-                .map(error -> ViewChanges.ERROR_CODEC.decode(error.bytes()).sqlState());
+                .map(error -> ChangeFormat.ERROR_CODEC.decode(error.bytes()).sqlState());
     }
 
     Stream<Object[]> readRows() {

@@ -2,6 +2,7 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.feed.ChangeFeed;
 import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Session;
@@ -9,6 +10,7 @@ import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.copy.CopyEncoder;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.plan.Command;
@@ -92,6 +94,15 @@ final class Cursors {
                         command.isMove() ? _ -> {} : row -> destination.writeRow(session, row))
                 .thenAccept(rowCount ->
                         CommandTags.writeCompletion(session.output(), command.isMove() ? "MOVE" : "FETCH", rowCount));
+    }
+
+    static CompletableFuture<Void> subscribe(
+            Session session, Portal portal, Catalog catalog, Command.Subscribe command) {
+        session.transaction().checkOutsideBlock("SUBSCRIBE");
+        return session.token().awaitCoverage(session.settings().readsLatest()).thenCompose(_ -> {
+            ChangeFeed feed = new ChangeFeed(session, catalog, command);
+            return copyOut(session, portal, command.options(), feed.getColumns(), feed);
+        });
     }
 
     static CompletableFuture<Void> copyOut(

@@ -134,7 +134,7 @@ public final class StatementExecutor {
                         CompletableFuture.completedFuture(
                                 RowSource.of(Explainer.explain(session, explain.statement()))));
             case Command.Execute execute -> start(bindArguments(execute, portal), RowCursor.ALL_ROWS);
-            case Command.Subscribe _ -> throw SqlException.unsupported("SUBSCRIBE");
+            case Command.Subscribe subscribe -> Cursors.subscribe(session, portal, statement.catalog(), subscribe);
             case Command.Ddl ddl -> completeWithTag(tag, AdminCommands.changeSchema(session, statement.catalog(), ddl));
             case Command.RefreshView refresh ->
                 completeWithTag(tag, AdminCommands.refreshView(session, refresh.viewId()));

@@ -64,7 +64,7 @@ public final class SpineEncoder extends Operator {
         SqlError error = evaluateColumns(otherColumns);
         if (error != null) {
             return ViewChanges.create(
-                    partition, ChangeFormat.ERROR_CHANNEL, key, ViewChanges.ERROR_CODEC.encode(error));
+                    partition, ChangeFormat.ERROR_CHANNEL, key, ChangeFormat.ERROR_CODEC.encode(error));
         }
         buffer.reset();
         RowCodec.write(buffer, spineRow);

@@ -3,8 +3,6 @@ package io.lockstep.projector.operator;
 import com.google.common.collect.ImmutableList;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.codec.Codec;
-import io.lockstep.sql.SqlError;
 import io.lockstep.sql.type.SqlType;
 
 /** The rows that the encoders of a dataflow produce: one encoded change and the view partition that receives it. */
@@ -12,7 +10,6 @@ public final class ViewChanges {
     public static final int ALL_PARTITIONS = -1;
     public static final ImmutableList<SqlType> TYPES =
             ImmutableList.of(SqlType.INTEGER, SqlType.INTEGER, SqlType.BYTEA, SqlType.BYTEA);
-    public static final Codec<SqlError> ERROR_CODEC = Codec.of(SqlError.class);
 
     private ViewChanges() {}
 

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.projector.operator.ViewChanges;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
@@ -57,7 +56,7 @@ public final class ExchangeReceiver extends Operator implements StageInput {
                     break;
                 }
             } else if (changes.channel() == ChangeFormat.ERROR_CHANNEL) {
-                context.emitError(ViewChanges.ERROR_CODEC.decode(changes.copyValue()), changes.weight());
+                context.emitError(ChangeFormat.ERROR_CODEC.decode(changes.copyValue()), changes.weight());
             } else {
                 Object[] row = new Object[columnCount];
                 RowCodec.decodeInto(changes.payload(), changes.valueOffset(), changes.valueLength(), null, row);

@@ -66,7 +66,7 @@ public final class StageOutput {
 
     void writeError(SqlError error, long weight) {
         int destination = routing.errorDestination();
-        byte[] value = ViewChanges.ERROR_CODEC.encode(error);
+        byte[] value = ChangeFormat.ERROR_CODEC.encode(error);
         for (int i = Math.max(destination, 0); i < getDestinationEnd(destination); i++) {
             ChangeFormat.writeChange(logs[i].payload(), ChangeFormat.ERROR_CHANNEL, NO_KEY, value, weight);
             unwrittenBytes += value.length;

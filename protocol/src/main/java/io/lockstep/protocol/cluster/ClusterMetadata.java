@@ -48,6 +48,12 @@ public record ClusterMetadata(
         return node != null && node.isLive();
     }
 
+    /** Returns the replicas of a projector partition, or none if the dataflow no longer exists. */
+    public List<Integer> getProjectorNodeIds(long dataflowId, int partition) {
+        Dataflow dataflow = dataflows.get(dataflowId);
+        return dataflow == null ? List.of() : dataflow.projectorNodeIds().get(partition);
+    }
+
     /** Returns the controller's group, then the shards. */
     public Iterable<GroupPlacement> listGroups() {
         return Iterables.concat(List.of(controller), shards);

@@ -1,6 +1,8 @@
 package io.lockstep.protocol.stream;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlError;
 
 /**
  * The payload of a {@link Frame}: a sequence of (channel, key, value, weight), to be applied in order. The sum of the
@@ -21,6 +23,8 @@ public final class ChangeFormat {
      * value columns, and weight -1 deletes the key.
      */
     public static final int FIRST_LOOKUP_CHANNEL = 2;
+
+    public static final Codec<SqlError> ERROR_CODEC = Codec.of(SqlError.class);
 
     private ChangeFormat() {}
 

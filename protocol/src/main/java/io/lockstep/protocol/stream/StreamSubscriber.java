@@ -58,6 +58,12 @@ public final class StreamSubscriber {
         return subscription;
     }
 
+    /** Closes all subscriptions and the endpoint. */
+    public void close() {
+        List.copyOf(subscriptions.values()).forEach(Subscription::close);
+        endpoint.close();
+    }
+
     Endpoint endpoint() {
         return endpoint;
     }

@@ -1,0 +1,230 @@
+package io.lockstep.gateway.feed;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.gateway.session.Lane;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamId;
+import io.lockstep.protocol.stream.StreamSubscriber;
+import io.lockstep.protocol.stream.Subscription;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.executor.RowPage;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.ResultColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The endless rows of one SUBSCRIBE. A client that stops reading withholds credit, and so delays nobody else. */
+public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
+    private static final long PROGRESS_INTERVAL_NANOS = SECONDS.toNanos(1);
+    private static final long METADATA_TIMEOUT_NANOS = SECONDS.toNanos(30);
+    private static final long NO_CUT = -1;
+    private static final long NO_DATAFLOW = -1;
+    private static final String SNAPSHOT_HINT = "Subscribe without AFTER to get a new snapshot.";
+
+    private record PageRequest(Consumer<RowPage> onPage, Consumer<SqlError> onError) {}
+
+    private record OpenStream(Subscription subscription, FeedDecoder decoder) {}
+
+    private final Session session;
+    private final Lane lane;
+    private final Command.Subscribe command;
+    private final RelationVersion version;
+    private final StreamSubscriber subscriber;
+    private final List<Cancellable> listeners;
+    private final long startNanos;
+    private Cancellable progressTimer = Cancellable.NONE;
+    private @Nullable OpenStream stream;
+    private @Nullable PageRequest request;
+    private @Nullable SqlError failure;
+    private long dataflowId = NO_DATAFLOW;
+    private long checkedCatalogVersion;
+
+    /** {@link #NO_CUT} while a cut is partly delivered. */
+    private long completedCut = NO_CUT;
+
+    private boolean isProgressDue = true;
+    private boolean isClosed;
+
+    /** Starts a feed of a relation of {@code catalog}. A cut must already cover the session's token. */
+    public ChangeFeed(Session session, Catalog catalog, Command.Subscribe command) {
+        this.session = session;
+        this.command = command;
+        lane = session.lane();
+        version = requireNonNull(RelationVersion.find(catalog, command.relationId()));
+        checkedCatalogVersion = catalog.version();
+        startNanos = lane.loop().nowNanos();
+        ClusterView cluster = lane.cluster();
+        subscriber = new StreamSubscriber(
+                lane.runtime().network(),
+                lane.number(),
+                () -> cluster.latestCut().number());
+        listeners = List.of(
+                cluster.addCutListener(lane.loop(), this::deliverRows),
+                cluster.addMetadataListener(lane.loop(), this::deliverRows));
+        lane.controller()
+                .openChangeFeed(
+                        session.processId(),
+                        command.relationId(),
+                        Objects.requireNonNullElse(command.afterCut(), NO_CUT),
+                        this::onOpened,
+                        this::fail);
+        scheduleProgress();
+    }
+
+    public List<ResultColumn> getColumns() {
+        return Stream.concat(FeedDecoder.LEADING_COLUMNS.stream(), version.columns().stream())
+                .toList();
+    }
+
+    @Override
+    public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
+        session.connection().drain(() -> {
+            request = new PageRequest(onPage, onError);
+            deliverRows();
+        });
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            progressTimer.cancel();
+            listeners.forEach(Cancellable::cancel);
+            subscriber.close();
+            releaseDataflow();
+        }
+    }
+
+    @Override
+    public void onFramesAvailable() {
+        deliverRows();
+    }
+
+    @Override
+    public void onPositionNotRetained() {
+        fail(new SqlError(SqlState.SNAPSHOT_TOO_OLD, "the subscriber fell behind the retained changes")
+                .withHint(SNAPSHOT_HINT));
+    }
+
+    private void onOpened(long openedDataflowId) {
+        dataflowId = openedDataflowId;
+        if (isClosed) {
+            releaseDataflow();
+        }
+        deliverRows();
+    }
+
+    private void releaseDataflow() {
+        if (dataflowId != NO_DATAFLOW) {
+            lane.controller().closeChangeFeed(session.processId(), dataflowId);
+        }
+    }
+
+    private void fail(SqlError error) {
+        failure = error;
+        deliverRows();
+    }
+
+    private void scheduleProgress() {
+        progressTimer = lane.loop().schedule(PROGRESS_INTERVAL_NANOS, () -> {
+            scheduleProgress();
+            isProgressDue = true;
+            deliverRows();
+        });
+    }
+
+    private void deliverRows() {
+        PageRequest pending = request;
+        if (pending == null || isClosed) {
+            return;
+        }
+        List<Object[]> rows = List.of();
+        try {
+            rows = failure == null ? readRows() : rows;
+        } catch (SqlException e) {
+            failure = e.error();
+        }
+        if (failure != null) {
+            request = null;
+            pending.onError().accept(failure);
+        } else if (!rows.isEmpty()) {
+            request = null;
+            pending.onPage().accept(new RowPage(rows, false));
+        }
+    }
+
+    private List<Object[]> readRows() {
+        // The metadata that is read after a cut includes all DDL up to that cut.
+        long latestCut = lane.cluster().latestCut().number();
+        OpenStream open = validateAndOpen(lane.cluster().metadata());
+        List<Object[]> rows = new ArrayList<>();
+        if (open == null) {
+            return rows;
+        }
+        Frame frame;
+        while (rows.isEmpty() && (frame = open.subscription().peek()) != null && frame.cut() <= latestCut) {
+            open.subscription().poll();
+            open.decoder().decodeFrame(frame, rows);
+            completedCut = frame.isLast() ? frame.cut() : NO_CUT;
+            isProgressDue |= !rows.isEmpty();
+            session.token().addCut(frame.cut());
+        }
+        if (isProgressDue && completedCut != NO_CUT) {
+            isProgressDue = false;
+            rows.add(open.decoder().createProgressRow(completedCut));
+        }
+        return rows;
+    }
+
+    /** Returns the stream, or null until the dataflow appears in {@code metadata}. */
+    private @Nullable OpenStream validateAndOpen(ClusterMetadata metadata) {
+        Catalog catalog = metadata.catalog();
+        if (catalog.version() != checkedCatalogVersion
+                && !version.matches(RelationVersion.find(catalog, command.relationId()))) {
+            throw new SqlException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the subscribed relation was altered, truncated or dropped")
+                    .withHint(SNAPSHOT_HINT);
+        }
+        checkedCatalogVersion = catalog.version();
+        Dataflow dataflow = metadata.dataflows().get(dataflowId);
+        if (dataflow == null && (stream != null || lane.loop().nowNanos() - startNanos > METADATA_TIMEOUT_NANOS)) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the dataflow of the change feed has stopped")
+                    .withHint("Subscribe AFTER the last completed cut.");
+        }
+        if (dataflow != null && stream == null) {
+            stream = openStream(dataflow.definition(), catalog);
+        }
+        return stream;
+    }
+
+    private OpenStream openStream(DataflowDefinition definition, Catalog catalog) {
+        if (command.afterCut() != null && definition.startCut().catalogVersion() != catalog.version()) {
+            throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "the schema has changed since cut " + command.afterCut())
+                    .withHint(SNAPSHOT_HINT);
+        }
+        StreamId streamId = StreamId.ofViewPartition(dataflowId, 0, definition.projectorPartitions());
+        Supplier<List<Integer>> producers =
+                () -> lane.cluster().metadata().getProjectorNodeIds(dataflowId, streamId.producerPartition());
+        return new OpenStream(
+                subscriber.subscribe(streamId, definition.startCut().number() - 1, producers, this),
+                new FeedDecoder(definition, command.afterCut() == null));
+    }
+}
