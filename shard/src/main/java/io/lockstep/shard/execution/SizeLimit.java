@@ -7,7 +7,7 @@ import io.lockstep.sql.SqlState;
 enum SizeLimit {
     KEY("key", 8 << 10),
     ROW("row", 16 << 20),
-    TRANSACTION("transaction", 64 << 20),
+    TRANSACTION("transaction", WriteSet.MAX_BYTES),
     RESULT("result under one shard key value", 64 << 20);
 
     private final String subject;

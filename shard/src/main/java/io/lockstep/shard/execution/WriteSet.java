@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The uncommitted changes of one transaction, which can be undone statement by statement. */
 public final class WriteSet {
+    public static final int MAX_BYTES = 64 << 20;
+
     private static final int CHANGE_OVERHEAD_BYTES = 32;
 
     /** The net change of one key. A null image means that the key is absent. */
@@ -34,6 +36,10 @@ public final class WriteSet {
 
     public int statementCount() {
         return statementStarts.size();
+    }
+
+    public long sizeBytes() {
+        return sizeBytes;
     }
 
     public boolean isEmpty() {

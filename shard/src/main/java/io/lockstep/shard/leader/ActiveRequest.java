@@ -14,6 +14,7 @@ final class ActiveRequest {
     /** Larger results are not kept for retries. */
     private static final int MAX_KEPT_RESULT_BYTES = 64 << 10;
 
+    private static final int LARGE_REQUEST_BYTES = 8 << 10;
     private static final int OVERHEAD_BYTES = 1024;
     private static final int VALUE_BYTES = 32;
 
@@ -59,6 +60,10 @@ final class ActiveRequest {
                         "the transaction committed, but its result was lost in transit")
                 : new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement's result was lost in transit");
         return new ShardResult(shardId, index, committed, List.of(), error);
+    }
+
+    boolean isLarge() {
+        return sizeBytes > LARGE_REQUEST_BYTES;
     }
 
     boolean takesLocks() {

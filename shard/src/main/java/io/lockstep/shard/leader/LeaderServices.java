@@ -6,6 +6,7 @@ import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.ShardStore;
 import io.micrometer.core.instrument.Counter;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,7 @@ public final class LeaderServices {
     int leaderCount;
     int offLoopRequestCount;
     long activeRequestBytes;
+    long openTransactionBytes;
 
     private final BooleanSupplier hasWriteCapacity;
     private final long memoryBytes;
@@ -57,9 +59,15 @@ public final class LeaderServices {
         return memoryBytes / 2 / Math.max(1, leaderCount);
     }
 
-    boolean hasCapacity(boolean isWrite) {
-        return activeRequestBytes < memoryBytes / 4
+    /** Returns the limit for the write sets of all interactive transactions, which admits one of the largest size. */
+    long getMaxOpenTransactionBytes() {
+        return Math.max(WriteSet.MAX_BYTES, memoryBytes / 4);
+    }
+
+    /** Large requests get half of the admission limit, so that a bulk load cannot exclude transactions. */
+    boolean hasCapacity(ActiveRequest request) {
+        return activeRequestBytes < memoryBytes / (request.isLarge() ? 8 : 4)
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
-                && (!isWrite || hasWriteCapacity.getAsBoolean());
+                && (!request.takesLocks() || hasWriteCapacity.getAsBoolean());
     }
 }

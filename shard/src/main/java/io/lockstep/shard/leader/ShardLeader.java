@@ -114,7 +114,7 @@ public final class ShardLeader {
         // Refusing the other operations would waste work that was already admitted, or prolong a lock.
         boolean startsWork =
                 request.message.operation() instanceof Operation.Execute execute && execute.keptStatementCount() < 0;
-        if (startsWork && !services.hasCapacity(request.takesLocks())) {
+        if (startsWork && !services.hasCapacity(request)) {
             services.overloadCounter.increment();
             respond(
                     request,
@@ -197,6 +197,7 @@ public final class ShardLeader {
     /** Drops the open transactions, and tells the waiting clients to find the next leader. */
     public void close() {
         log.close();
+        transactions.close();
         services.leaderCount--;
         activeRequests.forEach(request -> services.activeRequestBytes -= request.sizeBytes);
         activeRequests.stream()

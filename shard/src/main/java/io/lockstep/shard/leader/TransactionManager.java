@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionManager {
     private static final int MAX_LOCK_WAITERS = 4096;
-    private static final int MAX_ON_LOOP_REQUEST_BYTES = 8 << 10;
+    private static final int SMALL_TRANSACTION_BYTES = 8 << 10;
     private static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(5);
     private static final long IDLE_TIMEOUT_NANOS = MINUTES.toNanos(10);
     private static final SqlError TRANSACTION_LOST = new SqlError(
@@ -50,6 +50,7 @@ final class TransactionManager {
         Step runningStep;
 
         long idleSinceNanos;
+        long reservedBytes;
 
         Transaction(@Nullable TransactionId id, List<byte[]> lockedKeys) {
             this.id = id;
@@ -127,7 +128,24 @@ final class TransactionManager {
         if (transaction.id != null) {
             openTransactions.remove(transaction.id);
         }
+        setReservedBytes(transaction, 0);
         locks.release(transaction.claim);
+    }
+
+    void close() {
+        openTransactions.values().forEach(transaction -> setReservedBytes(transaction, 0));
+    }
+
+    /** Accounts for the write set of a transaction that stays open, and returns whether the node can hold it. */
+    private boolean reserveMemory(Transaction transaction) {
+        setReservedBytes(transaction, transaction.writeSet.sizeBytes());
+        return transaction.reservedBytes <= SMALL_TRANSACTION_BYTES
+                || services.openTransactionBytes <= services.getMaxOpenTransactionBytes();
+    }
+
+    private void setReservedBytes(Transaction transaction, long byteCount) {
+        services.openTransactionBytes += byteCount - transaction.reservedBytes;
+        transaction.reservedBytes = byteCount;
     }
 
     /** One request of a transaction. */
@@ -184,10 +202,7 @@ final class TransactionManager {
                     transaction.writeSet,
                     services.loop.random().nextLong());
             if (areValid(plans)) {
-                log.read(
-                        request.sizeBytes > MAX_ON_LOOP_REQUEST_BYTES,
-                        execution::run,
-                        () -> checkReferences(execution));
+                log.read(request.isLarge(), execution::run, () -> checkReferences(execution));
             } else {
                 execution.failAt(0, ShardResult.STALE_PLAN);
                 finish(execution);
@@ -212,6 +227,14 @@ final class TransactionManager {
         private void finish(Execution execution) {
             if (!areValid(transaction.usedPlans)) {
                 abort(transaction, SCHEMA_CHANGED);
+                return;
+            }
+            if (operation.mode() == Mode.CONTINUE && !reserveMemory(transaction)) {
+                abort(
+                        transaction,
+                        new SqlError(
+                                SqlState.INSUFFICIENT_RESOURCES,
+                                "open transactions have exhausted the memory of shard " + shardId + "'s leader"));
                 return;
             }
             if (!areValid(plans)) {
