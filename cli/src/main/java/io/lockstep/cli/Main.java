@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             ClusterCommand.class,
             NodeCommand.class,
+            VerifyCommand.class,
         })
 public final class Main implements IVersionProvider {
     /** Distinct from 1, with which a command reports that a check failed. */

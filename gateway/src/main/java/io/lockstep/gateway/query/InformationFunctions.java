@@ -28,6 +28,8 @@ public final class InformationFunctions {
                         ? session.parameters().find((String) arguments[0])
                         : session.parameters().get((String) arguments[0]);
             case "pg_backend_pid" -> (long) session.processId();
+            case "clock_timestamp" ->
+                DateTimes.fromUnixMicros(session.lane().loop().wallClockMicros());
             case "pg_is_in_recovery" -> false;
             case "pg_postmaster_start_time" ->
                 DateTimes.fromUnixMicros(session.lane().resources().startTimeMicros());

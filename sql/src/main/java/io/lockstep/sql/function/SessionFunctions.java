@@ -43,6 +43,7 @@ final class SessionFunctions {
     private static final String WITH_SIDE_EFFECTS = """
             nextval currval(regclass): int8
             lastval(): int8
+            clock_timestamp(): timestamptz
             setval(regclass, int8): int8
             setval(regclass, int8, bool): int8
             pg_advisory_lock pg_advisory_xact_lock(int8): void
