@@ -30,7 +30,7 @@
           <!-- Each fork runs a cluster of its own. -->
           <forkCount>0.2C</forkCount>
           <systemPropertyVariables>
-            <lockstep.root>${project.parent.basedir}</lockstep.root>
+            <lockstep.root>${maven.multiModuleProjectDirectory}</lockstep.root>
           </systemPropertyVariables>
         </configuration>
         <executions>

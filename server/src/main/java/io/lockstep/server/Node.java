@@ -52,7 +52,11 @@ public final class Node {
             throws IOException {
         Node node = new Node(runtime, stores, config);
         ClusterBootstrap bootstrap = new ClusterBootstrap(
-                config.seedIds(), config.initialNodeCount(), config.initialSettings(), config.initialCatalog());
+                config.seedIds(),
+                config.initialNodeCount(),
+                config.initialSettings(),
+                config.initialCatalog(),
+                config.replication().acceptDataLoss());
         ControllerHost.start(
                 runtime,
                 node.replication,
