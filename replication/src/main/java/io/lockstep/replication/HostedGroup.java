@@ -16,9 +16,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects one {@link RaftReplica} to its state machine, its log and the node's shared outbox. */
 final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+
     private final RaftHost host;
     private final GroupLog log;
     private final StateMachine stateMachine;
@@ -61,6 +65,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
             if (!logHoldsState) {
                 replica.onSnapshotInstalled(applier.appliedPosition(), state.latestMembership());
             }
+        } else if (!logHoldsState) {
+            LOG.warn(
+                    "{} has applied {}, which its log lacks; it waits for a peer to restore the log",
+                    state,
+                    appliedPosition());
         }
         replica.start();
         markChanged();

@@ -1,6 +1,7 @@
 package io.lockstep.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import io.lockstep.runtime.EventLoop;
@@ -41,7 +42,9 @@ public final class DigestStateMachine implements StateMachine {
         long index = position().index();
         writeState(state);
         loop.runBlocking(
-                Executors.callable(store::flush), _ -> onDurable.accept(index), _ -> checkpointState(onDurable));
+                Executors.callable(store::flush),
+                _ -> onDurable.accept(index),
+                _ -> loop.schedule(SECONDS.toNanos(1), () -> checkpointState(onDurable)));
     }
 
     void deleteState() {

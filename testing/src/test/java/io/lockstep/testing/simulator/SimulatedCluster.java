@@ -1,0 +1,92 @@
+package io.lockstep.testing.simulator;
+
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.server.Node;
+import io.lockstep.server.NodeConfig;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.catalog.Catalog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Production nodes on simulated machines. The seed chooses the cluster's shape. */
+final class SimulatedCluster {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
+    private static final List<Integer> SEED_IDS = List.of(0, 1, 2);
+    private static final long HEAP_BYTES = 32 << 20;
+
+    private final Simulation simulation;
+    private final List<Integer> nodeIds;
+    private final ClusterSettings settings;
+    private final ReplicationOptions replication;
+    private final Map<Integer, Node> nodes = new HashMap<>();
+
+    SimulatedCluster(Simulation simulation) {
+        RandomGenerator random = simulation.random();
+        this.simulation = simulation;
+        this.nodeIds = IntStream.range(0, simulation.drawElement(List.of(3, 3, 4, 5)))
+                .boxed()
+                .toList();
+        this.settings = new ClusterSettings(
+                /* shardCount= */ random.nextInt(2, 6),
+                /* replicationFactor= */ 3,
+                /* viewPartitions= */ simulation.drawElement(List.of(1, 1, 2, 3)),
+                /* viewReplicas= */ random.nextInt(0, 3),
+                /* projectorPartitions= */ simulation.drawElement(List.of(1, 1, 2, 3)),
+                /* projectorReplicas= */ random.nextInt(1, 3),
+                /* deadNodeTimeoutSeconds= */ simulation.drawElement(List.of(2, 300)));
+        // The small log is truncated within a run, so that replicas need snapshots and streams lose their input.
+        this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
+        LOG.info("{} nodes, {}, {}", nodeIds.size(), settings, replication);
+    }
+
+    Simulation simulation() {
+        return simulation;
+    }
+
+    List<Integer> nodeIds() {
+        return nodeIds;
+    }
+
+    int shardCount() {
+        return settings.shardCount();
+    }
+
+    Node getNode(int nodeId) {
+        return nodes.get(nodeId);
+    }
+
+    boolean acceptsClients(int nodeId) {
+        return simulation.node(nodeId).isRunning() && getNode(nodeId).clientAcceptor() != null;
+    }
+
+    boolean isCaughtUp(int nodeId) {
+        return simulation.node(nodeId).isRunning() && getNode(nodeId).isCaughtUp();
+    }
+
+    void startNode(int nodeId) {
+        SimulatedNode machine = simulation.node(nodeId);
+        String host = "node" + nodeId + ".invalid";
+        NodeDescriptor descriptor =
+                new NodeDescriptor(nodeId, List.of(Role.values()), host, host + ":1", host + ":2", host + ":3");
+        NodeConfig config =
+                new NodeConfig(descriptor, SEED_IDS, nodeIds.size(), settings, Catalog.EMPTY, HEAP_BYTES, replication);
+        NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
+        try {
+            nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config, simulation.random()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
