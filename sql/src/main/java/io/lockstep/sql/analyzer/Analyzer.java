@@ -6,6 +6,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Optimizer;
@@ -43,6 +44,17 @@ public final class Analyzer {
         Analysis analysis = new Analysis(catalog, systemViews, session, declaredTypes);
         BoundCommand bound = bind(statement, analysis);
         return new BoundStatement(bound.command(), statement.tag(), analysis.getParameterTypes(), bound.columns());
+    }
+
+    /** Loads the grammar, the functions and the system relations, which would otherwise stall the first statement's event loop. */
+    public static void warmUp() {
+        SqlParser.parse("INSERT INTO t (a) VALUES (1) ON CONFLICT (a) DO UPDATE SET a = 1 RETURNING a");
+        SqlParser.parse("UPDATE t SET a = 1 WHERE a = 1");
+        SqlParser.parse("DELETE FROM t WHERE a = 1");
+        new Analyzer(Catalog.EMPTY, Map.of(), EvaluationContext.EMPTY).analyze(SqlParser.parse("""
+        SELECT count(*) + 1 FROM pg_class c JOIN pg_am a ON a.oid = c.relam LEFT JOIN (SELECT 1) s ON true
+        WHERE relkind = 'r' GROUP BY amname ORDER BY 1 LIMIT 1
+        """), List.of());
     }
 
     private static BoundCommand bind(Statement statement, Analysis analysis) {

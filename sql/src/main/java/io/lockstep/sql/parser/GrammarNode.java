@@ -1,10 +1,9 @@
 package io.lockstep.sql.parser;
 
-import io.lockstep.sql.syntax.Identifiers;
+import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -46,7 +45,7 @@ record GrammarNode(TokenizedStatement statement, ParserRuleContext context) {
 
     /** Throws 0A000 for any child rule but the space-separated {@code supportedRules}, so that none is ignored. */
     void allowOnly(String supportedRules) {
-        Set<String> supported = Identifiers.splitWords(supportedRules);
+        List<String> supported = Splitter.on(' ').splitToList(supportedRules);
         for (ParserRuleContext child : context.getRuleContexts(ParserRuleContext.class)) {
             GrammarNode node = new GrammarNode(statement, child);
             if (!supported.contains(node.getRule())) {

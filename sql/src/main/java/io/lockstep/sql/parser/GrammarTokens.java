@@ -3,6 +3,7 @@ package io.lockstep.sql.parser;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.syntax.NestingLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -10,114 +11,144 @@ import org.antlr.v4.runtime.CommonToken;
 import org.apache.shardingsphere.sql.parser.autogen.PostgreSQLStatementParser;
 
 /**
- * Translates one nesting level of a statement into the grammar's tokens. The content of brackets and CASE expressions is
- * parsed separately and becomes a placeholder here, which keeps the grammar's lookahead linear in the statement's size.
+ * Translates one nesting level of a statement into the grammar's tokens. Subqueries and the expressions of each clause
+ * are parsed separately and become a placeholder here, because the grammar's lookahead over an expression takes time and
+ * memory that grow much faster than its length.
  */
 final class GrammarTokens {
-    /** The non-reserved keywords that delimit a clause or continue an expression. Other words are names. */
-    private static final ImmutableSet<String> CONTEXTUAL_KEYWORDS = Identifiers.splitWords("""
-            at between by character conflict current delete double escape exists filter first grouping insert key last
-            locked materialized next no nothing nowait nulls of ordinality over overriding precision recursive row rows
-            set sets share system ties time timestamp unknown update value values varying within without zone
+    /** The non-reserved keywords that the grammar needs. Other non-reserved words are names. */
+    private static final ImmutableSet<String> CONTEXTUAL_KEYWORDS = Identifiers.splitWords(
+            "by conflict delete insert materialized nothing ordinality overriding recursive rows set system update value");
+
+    private static final ImmutableSet<String> EXPRESSION_PREDECESSORS =
+            Identifiers.splitWords("select where having returning limit offset fetch");
+    private static final ImmutableSet<String> CLAUSE_STARTS = Identifiers.splitWords("""
+            cross do except fetch for from full group having inner intersect into join left limit natural offset on
+            order returning right union where window
             """);
 
     private static final ImmutableMap<String, Integer> TYPES_BY_SYMBOL = indexVocabulary();
 
     private final TokenizedStatement statement;
+    private final int end;
     private final List<CommonToken> output = new ArrayList<>();
+    private int joinCount;
 
-    private GrammarTokens(TokenizedStatement statement) {
+    private GrammarTokens(TokenizedStatement statement, int end) {
         this.statement = statement;
+        this.end = end;
     }
 
     /** The start and stop index of each returned token are the indexes of the statement's tokens that it stands for. */
     static List<CommonToken> translate(TokenizedStatement statement, int start, int end) {
-        GrammarTokens translator = new GrammarTokens(statement);
+        GrammarTokens translator = new GrammarTokens(statement, end);
         int index = start;
         while (index < end) {
-            index = translator.translateToken(index, end) + 1;
+            index = translator.translateToken(index) + 1;
         }
         translator.addToken(PostgreSQLStatementParser.EOF, end, end);
         return translator.output;
     }
 
     /** Translates the construct that starts at {@code index}, and returns the index of its last token. */
-    private int translateToken(int index, int end) {
+    private int translateToken(int index) {
+        Lexeme previous = statement.getToken(index - 1);
         Lexeme token = statement.getToken(index);
         Lexeme next = statement.getToken(index + 1);
-        if (token.is("(") || token.is("[")) {
-            return translateBrackets(index);
-        }
-        if (token.is(".") && next.is("*")) {
-            return addToken(PostgreSQLStatementParser.DOT_ASTERISK_, index, index + 1);
-        }
-        if ((isLabel(index) && !output.isEmpty()) || token.is("cast")) {
+        if ((previous.is(".") && token.isLabel()) || (previous.is("into") && token.isName())) {
             return addToken(PostgreSQLStatementParser.IDENTIFIER_, index, index);
         }
-        if (token.is("case")) {
-            return addToken(PostgreSQLStatementParser.NUMBER_, index, findCaseEnd(index, end));
+        if (token.is("values") && (previous.is("default") || next.is("("))) {
+            addToken(PostgreSQLStatementParser.VALUES, index, index);
+            return addPlaceholder(
+                    index,
+                    false,
+                    PostgreSQLStatementParser.LP_,
+                    PostgreSQLStatementParser.NUMBER_,
+                    PostgreSQLStatementParser.RP_);
         }
-        if (token.is("operator")
-                && next.is("(")
-                && statement.getToken(index + 3).is(".")) {
-            return addToken(PostgreSQLStatementParser.PLUS_, index, statement.getClosingIndex(index + 1));
-        }
-        return addToken(
-                token.is("skip") && next.is("locked") ? PostgreSQLStatementParser.APOSTROPHE_SKIP : getType(token),
+        addToken(
+                TYPES_BY_SYMBOL.getOrDefault(
+                        token.getSymbol(),
+                        token.isLabel() ? PostgreSQLStatementParser.IDENTIFIER_ : PostgreSQLStatementParser.SEMI_),
                 index,
                 index);
+        if (token.is("join")) {
+            NestingLimit.checkDepth(++joinCount);
+        }
+        return switch (token.getSymbol()) {
+            case "(" -> translateParenthesized(index);
+            case "for" -> addPlaceholder(index, false, PostgreSQLStatementParser.UPDATE);
+            case "set" ->
+                next.is("(") || statement.getToken(index + 2).is("=")
+                        ? addPlaceholder(
+                                index,
+                                false,
+                                PostgreSQLStatementParser.IDENTIFIER_,
+                                PostgreSQLStatementParser.EQ_,
+                                PostgreSQLStatementParser.NUMBER_)
+                        : index;
+            case "on" ->
+                next.is("constraint")
+                                || (next.is("conflict")
+                                        && !statement.getToken(index + 2).is("."))
+                        ? index
+                        : addPlaceholder(index, true, PostgreSQLStatementParser.NUMBER_);
+            default ->
+                EXPRESSION_PREDECESSORS.contains(token.getSymbol())
+                                || (token.is("by") && (previous.is("order") || previous.is("group")))
+                        ? addPlaceholder(index, false, PostgreSQLStatementParser.NUMBER_)
+                        : index;
+        };
     }
 
-    private int translateBrackets(int open) {
+    /** Replaces the content of parentheses, unless it is a join. */
+    private int translateParenthesized(int open) {
         int close = statement.getClosingIndex(open);
-        addToken(getType(statement.getToken(open)), open, open);
         if (statement.isSubquery(open)) {
             return addToken(PostgreSQLStatementParser.SELECT, open + 1, close - 1);
         }
-        boolean isOpaque = close > open + 2;
-        for (int i = open + 1; i < close && isOpaque; i = statement.getClosingIndex(i) + 1) {
-            isOpaque =
-                    !statement.getToken(i).is("join") && !statement.getToken(i).is("where");
-        }
-        return isOpaque ? addToken(PostgreSQLStatementParser.IDENTIFIER_, open + 1, close - 1) : open;
-    }
-
-    private int findCaseEnd(int start, int end) {
-        int depth = 0;
-        for (int i = start; i < end; i = statement.getClosingIndex(i) + 1) {
-            Lexeme token = statement.getToken(i);
-            depth += isLabel(i) ? 0 : token.is("case") ? 1 : token.is("end") ? -1 : 0;
-            if (depth == 0) {
-                return i;
+        for (int i = open + 1; i < close; i = statement.getClosingIndex(i) + 1) {
+            if (statement.getToken(i).is("join") && isBeforeFromItem(statement.getToken(open - 1))) {
+                return open;
             }
         }
-        throw statement.createSyntaxError(end);
+        return close == open + 1 ? open : addToken(PostgreSQLStatementParser.IDENTIFIER_, open + 1, close - 1);
     }
 
-    /** Returns whether the token at {@code index} is in a position where even a reserved word is a name. */
-    private boolean isLabel(int index) {
+    private static boolean isBeforeFromItem(Lexeme token) {
+        return token.is("from") || token.is("join") || token.is(",") || token.is("(");
+    }
+
+    /** Replaces the rest of the clause whose keyword is at {@code keywordIndex} by tokens of the given {@code types}. */
+    private int addPlaceholder(int keywordIndex, boolean endsAtComma, int... types) {
+        int next = keywordIndex + 1;
+        while (next < end
+                && !isClauseEnd(next)
+                && !(endsAtComma && statement.getToken(next).is(","))) {
+            next = statement.getClosingIndex(next) + 1;
+        }
+        if (next > keywordIndex + 1) {
+            for (int type : types) {
+                addToken(type, keywordIndex + 1, next - 1);
+            }
+        }
+        return next - 1;
+    }
+
+    private boolean isClauseEnd(int index) {
         Lexeme previous = statement.getToken(index - 1);
-        Lexeme token = statement.getToken(index);
-        boolean isFunctionName = (token.is("left") || token.is("right") || token.is("current_schema"))
-                && statement.getToken(index + 1).is("(");
-        return isFunctionName
-                || (token.isLabel()
-                        && (previous.is(".") || (previous.is("as") && !token.is("not") && !token.is("materialized"))));
-    }
-
-    private static int getType(Lexeme token) {
-        return switch (token.kind()) {
-            case WORD, QUOTED_NAME ->
-                TYPES_BY_SYMBOL.getOrDefault(token.getSymbol(), PostgreSQLStatementParser.IDENTIFIER_);
-            case STRING -> PostgreSQLStatementParser.STRING_;
-            case NUMBER, PARAMETER -> PostgreSQLStatementParser.NUMBER_;
-            // Only the extent of an expression matters, and the grammar would read some operators as postfix.
-            case OPERATOR ->
-                token.is("=")
-                        ? PostgreSQLStatementParser.EQ_
-                        : token.is("*") ? PostgreSQLStatementParser.ASTERISK_ : PostgreSQLStatementParser.PLUS_;
-            case PUNCTUATION, END -> TYPES_BY_SYMBOL.getOrDefault(token.text(), PostgreSQLStatementParser.SEMI_);
-        };
+        String symbol = statement.getToken(index).getSymbol();
+        boolean continuesClause = previous.is(".")
+                || previous.is("as")
+                || switch (symbol) {
+                    case "from", "on" -> previous.is("distinct");
+                    case "group" ->
+                        previous.is("within") && statement.getToken(index + 1).is("(");
+                    case "left", "right" -> statement.getToken(index + 1).is("(");
+                    default -> false;
+                };
+        return symbol.equals(")") || (CLAUSE_STARTS.contains(symbol) && !continuesClause);
     }
 
     private int addToken(int type, int firstIndex, int lastIndex) {
@@ -133,12 +164,13 @@ final class GrammarTokens {
         for (int type = 1; type <= PostgreSQLStatementParser.VOCABULARY.getMaxTokenType(); type++) {
             String name =
                     PostgreSQLStatementParser.VOCABULARY.getDisplayName(type).toLowerCase(Locale.ROOT);
-            if (Identifiers.RESERVED_WORDS.contains(name) || CONTEXTUAL_KEYWORDS.contains(name)) {
-                types.put(name, type);
-            } else if (name.matches("'\\p{Punct}+'")) {
-                types.put(name.substring(1, name.length() - 1), type);
+            if (Identifiers.RESERVED_WORDS.contains(name)
+                    || CONTEXTUAL_KEYWORDS.contains(name)
+                    || name.matches("'[(),.]'")) {
+                types.put(name.replace("'", ""), type);
             }
         }
-        return types.buildOrThrow();
+        // FETCH FIRST has the same place in a query as LIMIT.
+        return types.put("fetch", PostgreSQLStatementParser.LIMIT).buildKeepingLast();
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.sql.parser;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.syntax.NestingLimit;
+import java.util.Arrays;
 import java.util.List;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CommonToken;
@@ -9,12 +10,15 @@ import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.atn.ParserATNSimulator;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 import org.apache.shardingsphere.sql.parser.autogen.PostgreSQLStatementParser;
 
 /** Runs the library's generated parser. */
 final class PostgresGrammar {
+    private static final int MAX_CACHED_STATE_COUNT = 10_000;
+
     private PostgresGrammar() {}
 
     /** Returns the node {@code select}, {@code insert}, {@code update} or {@code delete} for a range of tokens. */
@@ -33,7 +37,7 @@ final class PostgresGrammar {
                 new PostgreSQLStatementParser(new CommonTokenStream(new ListTokenSource(tokens)));
         parser.removeErrorListeners();
         parser.setErrorHandler(new BailErrorStrategy());
-        parser.getInterpreter().setPredictionMode(mode);
+        parser.setInterpreter(createPredictor(parser, mode));
         try {
             ParserRuleContext root = parseRootRule(parser, tokens);
             if (parser.getCurrentToken().getType() != PostgreSQLStatementParser.EOF) {
@@ -48,6 +52,20 @@ final class PostgresGrammar {
         } catch (StackOverflowError _) {
             throw NestingLimit.createError();
         }
+    }
+
+    /** ANTLR's two process-wide caches have no bound, so this omits one and clears the other when it is full. */
+    private static ParserATNSimulator createPredictor(PostgreSQLStatementParser parser, PredictionMode mode) {
+        ParserATNSimulator predictor =
+                new ParserATNSimulator(parser, parser.getATN(), parser.getInterpreter().decisionToDFA, null);
+        if (Arrays.stream(predictor.decisionToDFA)
+                        .mapToInt(dfa -> dfa.states.size())
+                        .sum()
+                > MAX_CACHED_STATE_COUNT) {
+            predictor.clearDFA();
+        }
+        predictor.setPredictionMode(mode);
+        return predictor;
     }
 
     private static ParserRuleContext parseRootRule(PostgreSQLStatementParser parser, List<CommonToken> tokens) {

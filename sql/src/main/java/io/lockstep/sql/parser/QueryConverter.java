@@ -9,7 +9,6 @@ import io.lockstep.sql.syntax.TableAlias;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the grammar's query nodes to {@link QuerySyntax}. */
@@ -86,8 +85,7 @@ final class QueryConverter {
     }
 
     private static QuerySyntax convertSimpleSelect(GrammarNode node) {
-        node.allowOnly(
-                "valuesClause relationExpr distinctClause targetList fromClause whereClause groupClause havingClause");
+        node.allowOnly("valuesClause relationExpr targetList fromClause whereClause groupClause havingClause");
         if (node.hasChild("valuesClause")) {
             return new QuerySyntax.ValuesList(node.readClause(
                             "valuesClause", tokens -> tokens.readList(TermParser::parseParenthesizedList), "values")
@@ -96,14 +94,18 @@ final class QueryConverter {
         if (node.hasKeyword("table")) {
             return createTableQuery(node.getChild("relationExpr").read(FromConverter::parseRelation), List.of());
         }
-        Optional<List<Term>> distinctOn = node.readClause(
-                "distinctClause",
-                tokens -> tokens.accept("on") ? TermParser.parseParenthesizedList(tokens) : List.of(),
-                "distinct");
+        TokenCursor selectList = node.findChild("targetList")
+                .map(GrammarNode::createCursor)
+                .orElse(new TokenCursor(node.statement(), 0, 0));
+        return selectList.readAll(tokens -> convertSelect(node, tokens));
+    }
+
+    private static QuerySyntax convertSelect(GrammarNode node, TokenCursor selectList) {
+        boolean isDistinct = !selectList.accept("all") && selectList.accept("distinct");
         return new QuerySyntax.Select(
-                distinctOn.isPresent(),
-                distinctOn.orElse(List.of()),
-                node.readClause("targetList", QueryConverter::parseSelectList).orElse(List.of()),
+                isDistinct,
+                isDistinct && selectList.accept("on") ? TermParser.parseParenthesizedList(selectList) : List.of(),
+                selectList.isAtEnd() && !isDistinct ? List.of() : parseSelectList(selectList),
                 node.findChild("fromClause")
                         .map(clause -> FromConverter.convertList(clause.getChild("fromList")))
                         .orElse(null),

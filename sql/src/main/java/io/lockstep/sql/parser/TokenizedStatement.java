@@ -16,6 +16,8 @@ final class TokenizedStatement {
     private static final ImmutableSet<String> QUERY_CONTINUATIONS =
             Identifiers.splitWords(") union intersect except order limit offset fetch for");
 
+    private static final ImmutableSet<String> DATA_MODIFYING_VERBS = Identifiers.splitWords("insert update delete");
+
     private final String text;
     private final List<Lexeme> tokens = new ArrayList<>();
     private final IntArrayList closingIndexes = new IntArrayList();
@@ -77,7 +79,9 @@ final class TokenizedStatement {
             return false;
         }
         Lexeme first = getToken(index + 1);
-        return QUERY_STARTS.contains(first.getSymbol())
+        boolean isCommonTableBody = getToken(index - 1).is("as") && DATA_MODIFYING_VERBS.contains(first.getSymbol());
+        return isCommonTableBody
+                || QUERY_STARTS.contains(first.getSymbol())
                 || (first.is("values") && getToken(index + 2).is("("))
                 || (isSubquery(index + 1)
                         && QUERY_CONTINUATIONS.contains(

@@ -28,7 +28,10 @@ final class FilterPushdown {
             case Plan.Aggregate aggregate
             when !aggregate.groupKeys().isEmpty() -> pushThrough(plan, aggregate.groupKeys(), conjuncts);
             case Plan.Unnest unnest -> pushThrough(plan, Plans.getColumnReferences(unnest.input()), conjuncts);
-            case Plan.Join join -> JoinPushdown.push(join, conjuncts);
+            case Plan.Join join -> {
+                Plan reordered = CrossProductEliminator.reorder(join, conjuncts);
+                yield reordered == null ? JoinPushdown.push(join, conjuncts) : push(reordered, conjuncts);
+            }
             case Plan.Distinct _, Plan.Sort _, Plan.UnionAll _ ->
                 Plans.mapInputs(plan, input -> push(input, conjuncts));
             default -> Plans.addFilter(Plans.mapInputs(plan, input -> push(input, List.of())), conjuncts);

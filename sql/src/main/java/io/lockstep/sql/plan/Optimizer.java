@@ -5,7 +5,7 @@ import io.lockstep.sql.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The rule-based rewrites of a plan. There are no statistics, so joins run in the order in which they are written. */
+/** The rule-based rewrites of a plan. There are no statistics, so joins keep their written order unless that makes a cross product. */
 public final class Optimizer {
     private Optimizer() {}
 

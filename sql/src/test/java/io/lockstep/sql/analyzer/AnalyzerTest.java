@@ -1,0 +1,174 @@
+package io.lockstep.sql.analyzer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.PlanPrinter;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Covers what a comparison with PostgreSQL cannot: refusals, limits and the form of plans. */
+final class AnalyzerTest {
+    private final TestSchema schema = new TestSchema("""
+            CREATE TABLE p (id bigserial PRIMARY KEY, name varchar(9));
+            CREATE TABLE o (cid int, id int, pid bigint REFERENCES p, at timestamptz, PRIMARY KEY (cid, id));
+            CREATE MATERIALIZED VIEW v AS SELECT cid, id FROM o ORDER BY at LIMIT 3
+            """);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r | WITH RECURSIVE
+            WITH d AS (DELETE FROM o RETURNING *) SELECT * FROM d | data-modifying
+            WITH r AS (SELECT random()) SELECT * FROM r a, r b | volatile
+            SELECT * INTO n FROM p | INTO
+            SELECT * FROM p TABLESAMPLE system (1) | TABLESAMPLE
+            SELECT * FROM p, LATERAL (SELECT p.id) s | LATERAL
+            SELECT * FROM p WINDOW w AS (ORDER BY id) | WINDOW
+            SELECT sum(id) OVER () FROM p | window function sum
+            SELECT id FROM p GROUP BY ROLLUP (id) | ROLLUP
+            SELECT id FROM p ORDER BY id FETCH FIRST 1 ROW WITH TIES | WITH TIES
+            SELECT id FROM p EXCEPT ALL SELECT 1 | EXCEPT ALL
+            SELECT id FROM p WHERE id = 1 FOR UPDATE SKIP LOCKED | SKIP LOCKED
+            SELECT id FROM p FOR UPDATE | FOR UPDATE
+            SELECT name COLLATE "de_DE" FROM p | de_DE
+            SELECT name SIMILAR TO 'a' FROM p | SIMILAR TO
+            SELECT interval '1' day | DAY
+            SELECT 1 FROM o WHERE (cid, id) IN (SELECT 1, 2) | row value
+            UPDATE o SET pid = 1 FROM p | UPDATE ... FROM
+            UPDATE o SET pid = (SELECT id FROM p WHERE p.id = o.id) | subquery
+            UPDATE o SET pid = nextval('p_id_seq') WHERE cid = 1 | sequence
+            DELETE FROM o USING p | DELETE ... USING
+            DELETE FROM p WHERE id = 1 | across shard keys
+            TRUNCATE p CASCADE | across shard keys
+            MERGE INTO p USING o ON true WHEN MATCHED THEN DELETE | MERGE
+            EXPLAIN ANALYZE SELECT 1 | ANALYZE
+            COPY p FROM 'file.csv' | file
+            COPY p FROM STDIN (FREEZE) | FREEZE
+            CREATE TEMP TABLE n (id int) | TEMP
+            CREATE TABLE n (id int) PARTITION BY HASH (id) | PARTITION
+            CREATE TABLE n (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
+            CREATE TABLE n (id int PRIMARY KEY, email text UNIQUE) | UNIQUE without the shard key
+            CREATE TABLE n (id int PRIMARY KEY, pid int REFERENCES p ON DELETE CASCADE) | CASCADE
+            CREATE TABLE n (id int PRIMARY KEY REFERENCES p ON DELETE SET NULL) | SET NULL
+            CREATE INDEX ON p (name) WHERE id > 1 | WHERE
+            CREATE INDEX ON p (lower(name)) | expression
+            ALTER TABLE p ALTER name TYPE varchar(8) | type
+            """)
+    void namesUnsupportedConstruct(String sql, String construct) {
+        assertThatThrownBy(() -> schema.bind(sql))
+                .hasMessageContaining(construct)
+                .satisfies(error -> assertSqlState(error, SqlState.FEATURE_NOT_SUPPORTED));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT $1, name FROM p WHERE id = ANY ($2) LIMIT $3 | [text, bigint[], bigint]
+            SELECT 1 FROM o WHERE ($1 IS NULL OR at > $1) AND (cid, id) < ($3, $2) | [timestamp with time zone, integer, integer]
+            INSERT INTO p VALUES ($1, $2), ($3, $2) | [bigint, character varying, bigint]
+            INSERT INTO o SELECT $1, $2 FROM p ORDER BY id | [integer, integer]
+            UPDATE o SET pid = pid + $1 WHERE id IN ($2, $3) | [bigint, integer, integer]
+            """)
+    void infersParameterTypes(String sql, String expectedTypes) {
+        assertThat(schema.bind(sql).parameterTypes()).hasToString(expectedTypes);
+    }
+
+    @Test
+    void generatedShardKeyIsComputedOnce() {
+        Command.Write write =
+                (Command.Write) schema.bind("INSERT INTO p (name) VALUES ($1)").command();
+        Expression computed = new Expression.Parameter(1, SqlType.BIGINT);
+        assertThat(write.computedParameters()).hasSize(1);
+        assertThat(write.plan().shardKey()).isEqualTo(computed);
+        assertThat(((WritePlan.Insert) write.plan()).values()).startsWith(computed);
+    }
+
+    @Test
+    void narrowerParameterStillSelectsOneShardKey() {
+        Command.Write write = (Command.Write) schema.bind("DELETE FROM o WHERE $1 = cid AND id = 2", SqlType.SMALLINT)
+                .command();
+        assertThat(write.source()).isNull();
+        assertThat(((WritePlan.Delete) write.plan()).access().path().isPointLookup())
+                .isTrue();
+    }
+
+    @Test
+    void keyConstantReachesBothSidesOfJoin() {
+        Plan plan = schema.bindQuery("SELECT p.name FROM o, p WHERE p.id = o.cid AND o.cid = 7");
+        assertThat(PlanPrinter.print(plan, _ -> List.of()))
+                .containsExactly(
+                        "Project: p.name",
+                        "  -> INNER Join: o.cid = p.id",
+                        "      -> Filter: o.cid = 7",
+                        "          -> Table Scan on o",
+                        "      -> Filter: p.id = 7",
+                        "          -> Table Scan on p");
+        assertThat(Plans.getScans(plan).getFirst().columns()).containsExactly(0);
+    }
+
+    @Test
+    void fromListIsJoinedWithoutCrossProduct() {
+        List<Plan> nodes = new ArrayList<>();
+        Plans.forEachNode(
+                schema.bindQuery("SELECT * FROM p a, p b, p c, o WHERE a.id = o.cid AND b.id = o.pid AND c.id = o.id"),
+                nodes::add);
+        assertThat(nodes)
+                .filteredOn(Plan.Join.class::isInstance)
+                .hasSize(3)
+                .allSatisfy(join -> assertThat(((Plan.Join) join).leftKeys()).hasSize(1));
+    }
+
+    @Test
+    void limitedViewKeepsItsTotalOrderWhenColumnsArePruned() {
+        Plan plan = Plans.inlineViews(schema.bindQuery("SELECT id FROM v"), schema.getCatalog());
+        assertThat(PlanPrinter.print(plan, _ -> List.of())).anyMatch(line -> line.endsWith("Order: o.at, o.cid, o.id"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '('           | ')'                  | 20000
+            'NOT '        | ''                   | 20000
+            ''            | '::boolean'          | 2000
+            ''            | ' UNION SELECT true' | 2000
+            '(SELECT '    | ')'                  | 2000
+            'nullif('     | ', false)'           | 60
+            '('           | ' BETWEEN false AND true)' | 60
+            """)
+    void refusesExcessiveNesting(String prefix, String suffix, int depth) {
+        assertThatThrownBy(() -> schema.bind("SELECT " + prefix.repeat(depth) + "true" + suffix.repeat(depth)))
+                .satisfies(error -> assertSqlState(error, SqlState.STATEMENT_TOO_COMPLEX));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE p DROP name | CREATE MATERIALIZED VIEW n AS SELECT name FROM p | 2BP01
+            CREATE MATERIALIZED VIEW n AS SELECT id FROM v | DROP MATERIALIZED VIEW v | 2BP01
+            DROP MATERIALIZED VIEW v | CREATE INDEX ON v (id) | 42P01
+            ALTER TABLE p ADD a int | ALTER TABLE p ADD b int | 40001
+            CREATE SEQUENCE n | CREATE TABLE n (id int) | 42P07
+            CREATE SEQUENCE n | CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT * FROM v | 42P17
+            """)
+    void catalogRefusesChangeThatConcurrentOneInvalidates(String first, String second, String expectedSqlState) {
+        CatalogChange staleChange = schema.bindChange(second);
+        schema.apply(schema.bindChange(first));
+        assertThatThrownBy(() -> schema.apply(staleChange)).satisfies(error -> assertSqlState(error, expectedSqlState));
+    }
+
+    private static void assertSqlState(Throwable error, String expected) {
+        assertThat(error)
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        e -> assertThat(e.sqlState()).as(e.getMessage()).isEqualTo(expected));
+    }
+}

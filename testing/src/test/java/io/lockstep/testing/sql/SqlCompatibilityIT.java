@@ -1,0 +1,85 @@
+package io.lockstep.testing.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.sql.parser.SqlText;
+import io.lockstep.testing.process.TestCluster;
+import io.lockstep.testing.process.TestPostgres;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs scripts on Lockstep and PostgreSQL, and compares each statement's columns, rows, row count or SQLSTATE. */
+final class SqlCompatibilityIT {
+    @AutoClose
+    private static TestCluster cluster;
+
+    @AutoClose
+    private static TestPostgres postgres;
+
+    @BeforeAll
+    static void startServers() throws IOException {
+        cluster = TestCluster.start("--shards", "8");
+        postgres = TestPostgres.start();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"queries, simple", "queries, extended", "writes, simple", "writes, extended", "schema-changes, extended"
+    })
+    void matchesPostgres(String scriptName, String queryMode) throws Exception {
+        String script =
+                com.google.common.io.Resources.toString(getClass().getResource("/sql/" + scriptName + ".sql"), UTF_8);
+        String option = "&preferQueryMode=" + queryMode;
+        SoftAssertions assertions = new SoftAssertions();
+        try (Connection actual = DriverManager.getConnection(cluster.getJdbcUrl(1) + option);
+                Connection expected = DriverManager.getConnection(postgres.getJdbcUrl() + option)) {
+            assertThat(describeOutcome(actual, "SET lockstep.atomicity = 'per_key'"))
+                    .isEqualTo("0 rows");
+            for (String sql : SqlText.split(script)) {
+                assertions
+                        .assertThat(describeOutcome(actual, sql))
+                        .as("%s", sql.strip())
+                        .isEqualTo(describeOutcome(expected, sql));
+            }
+        }
+        assertions.assertAll();
+    }
+
+    private static String describeOutcome(Connection connection, String sql) {
+        try (Statement statement = connection.createStatement()) {
+            return statement.execute(sql)
+                    ? describeRows(statement.getResultSet())
+                    : statement.getUpdateCount() + " rows";
+        } catch (SQLException e) {
+            return "SQLSTATE " + e.getSQLState();
+        }
+    }
+
+    private static String describeRows(ResultSet rows) throws SQLException {
+        ResultSetMetaData columns = rows.getMetaData();
+        StringBuilder text = new StringBuilder();
+        for (int i = 1; i <= columns.getColumnCount(); i++) {
+            text.append(columns.getColumnLabel(i))
+                    .append(' ')
+                    .append(columns.getColumnTypeName(i))
+                    .append('|');
+        }
+        while (rows.next()) {
+            text.append('\n');
+            for (int i = 1; i <= columns.getColumnCount(); i++) {
+                text.append(rows.getString(i)).append('|');
+            }
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,72 @@
+CREATE TABLE account (
+  region text, id int, email varchar(8), balance numeric(6,2) NOT NULL DEFAULT 0 CHECK (balance >= 0),
+  PRIMARY KEY (region, id), CONSTRAINT one_email UNIQUE (email, region));
+CREATE TABLE entry (region text, id int, n int, amount int, PRIMARY KEY (region, id, n),
+  FOREIGN KEY (id, region) REFERENCES account (id, region) ON DELETE CASCADE);
+
+INSERT INTO account VALUES ('eu', 1, 'a', 1.005) RETURNING *, balance * 2 AS twice;
+INSERT INTO account (id, region, balance) VALUES (2, 'eu', DEFAULT), (3, 'eu', '4') RETURNING id, balance;
+INSERT INTO account VALUES ('us', 1), ('asia', 1);
+INSERT INTO account SELECT 'us', id + 10, NULL, '2.5' FROM account WHERE region = 'eu' ORDER BY id LIMIT 2;
+WITH source AS (SELECT 20 AS id) INSERT INTO account SELECT 'us', id FROM source;
+INSERT INTO account VALUES ('eu', 9), ('eu', 1);
+INSERT INTO account VALUES ('eu', 9, 'a');
+INSERT INTO account VALUES ('eu', 9, 'much too long');
+INSERT INTO account VALUES ('eu', 9, 'b', -1);
+INSERT INTO account VALUES ('eu', 9, 'b', 10000);
+INSERT INTO account VALUES ('eu', 5000000000);
+INSERT INTO account VALUES ('eu', true);
+INSERT INTO account VALUES (NULL, 9);
+INSERT INTO account DEFAULT VALUES;
+INSERT INTO account VALUES ('eu', 9, 'b', 1, 1);
+INSERT INTO account (region, id) VALUES ('eu');
+INSERT INTO account (region, region) VALUES ('eu', 'eu');
+INSERT INTO account (missing) VALUES (1);
+SELECT * FROM account ORDER BY 1, 2;
+
+INSERT INTO account VALUES ('eu', 1), ('eu', 4) ON CONFLICT DO NOTHING RETURNING id;
+INSERT INTO account AS a VALUES ('eu', 1, 'z', 3) ON CONFLICT (id, region) DO UPDATE SET balance = a.balance + excluded.balance RETURNING *;
+INSERT INTO account VALUES ('eu', 7, 'a', 3) ON CONFLICT ON CONSTRAINT one_email DO UPDATE SET balance = DEFAULT WHERE account.balance > 100;
+INSERT INTO account VALUES ('eu', 7, 'a', 3) ON CONFLICT (region, email) DO UPDATE SET (balance, email) = (8, 'b') RETURNING *;
+INSERT INTO account VALUES ('eu', 7, 'b') ON CONFLICT (region, id) DO NOTHING;
+INSERT INTO account VALUES ('eu', 1) ON CONFLICT (id) DO NOTHING;
+INSERT INTO account VALUES ('eu', 1) ON CONFLICT DO UPDATE SET balance = 1;
+INSERT INTO account VALUES ('eu', 1) ON CONFLICT (region, id) DO UPDATE SET balance = balance + 1;
+
+INSERT INTO entry SELECT 'eu', 1 + n % 3, n, n * 10 FROM generate_series(1, 9) n;
+INSERT INTO entry VALUES ('eu', 99, 1, 1);
+UPDATE entry e SET amount = e.amount + n WHERE region = 'eu' AND id = 2 AND n > 1 RETURNING n, amount;
+UPDATE entry SET n = n + 100 WHERE region = 'eu' AND id = 3;
+UPDATE account SET balance = (SELECT sum(amount) FROM entry WHERE region = 'eu') WHERE region = 'eu' AND id = 2;
+UPDATE account SET balance = balance + 1 WHERE region IN ('us', 'asia', 'us', NULL) AND id = 1;
+UPDATE account SET balance = balance + (SELECT max(balance) FROM account) WHERE id < 3;
+UPDATE account SET balance = balance - 5 WHERE region = 'eu';
+UPDATE account SET balance = 1, balance = 2;
+UPDATE account SET id = 50 WHERE region = 'eu' AND id = 1;
+UPDATE account SET balance = 0 WHERE region = NULL;
+DELETE FROM account WHERE region = 'eu' AND id = 1 RETURNING email;
+DELETE FROM account WHERE region IN (SELECT region FROM account WHERE id = 20) AND id > 10;
+SELECT * FROM account ORDER BY 1, 2;
+SELECT * FROM entry ORDER BY 1, 2, 3;
+
+BEGIN;
+INSERT INTO account VALUES ('new', 77);
+UPDATE account SET balance = 3 WHERE id = 77;
+SELECT * FROM account WHERE id = 77;
+SELECT count(*) FROM account a LEFT JOIN entry e USING (region, id) WHERE a.region = 'new';
+ROLLBACK;
+DELETE FROM account;
+SELECT count(*) FROM entry;
+
+CREATE TABLE document (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), body jsonb, data bytea, day date, at timestamp(0), ratio float8, done boolean);
+INSERT INTO document (body, data, day, at, ratio, done) VALUES ('{"b":1, "a":[2]}', '\x00ff', '2030-02-03', '2030-02-03 04:05:06.7', 1e-7, 'yes'), (NULL, NULL, NULL, NULL, 2, false);
+SELECT body, data, day, at, ratio, done FROM document d WHERE EXISTS (SELECT FROM document k WHERE k.id = d.id) ORDER BY ratio;
+
+CREATE TABLE ticket (id int GENERATED ALWAYS AS IDENTITY (START WITH 10 INCREMENT BY 5) PRIMARY KEY, n bigserial, title text);
+INSERT INTO ticket (title) VALUES ('a') RETURNING *;
+INSERT INTO ticket VALUES (DEFAULT, DEFAULT, 'b'), (DEFAULT, 100, 'c');
+INSERT INTO ticket VALUES (1, 1, 'd');
+INSERT INTO ticket OVERRIDING SYSTEM VALUE VALUES (1, 1, 'd');
+UPDATE ticket SET id = 2 WHERE id = 1;
+SELECT *, currval(pg_get_serial_sequence('ticket', 'id')) FROM ticket ORDER BY id;
+DROP TABLE account, entry, document, ticket;
