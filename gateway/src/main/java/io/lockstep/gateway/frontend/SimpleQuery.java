@@ -86,9 +86,6 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
                             + portal.statement().parameterTypes().size());
         }
         registry.addPortal("", portal);
-        if (portal.statement().returnsRows()) {
-            portal.statement().describeResult(session.output(), FormatCodes.TEXT);
-        }
-        return executor.execute(portal, 0);
+        return executor.describeAndExecute(portal);
     }
 }

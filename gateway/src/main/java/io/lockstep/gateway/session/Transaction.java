@@ -1,6 +1,7 @@
 package io.lockstep.gateway.session;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The current transaction of a session: a block after BEGIN, or else the implicit one that lasts until Sync. */
 public final class Transaction {
+    public static final SqlError FAILED = new SqlError(
+            SqlState.IN_FAILED_SQL_TRANSACTION,
+            "current transaction is aborted, commands ignored until end of transaction block");
+
     private static final int MAX_SAVEPOINT_COUNT = 10_000;
     private static final int[] NO_KEYS = {};
 

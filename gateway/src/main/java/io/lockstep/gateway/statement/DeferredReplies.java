@@ -70,6 +70,9 @@ final class DeferredReplies {
             for (; index < maxReplyCount && replies.get(index).outcome.hasSucceeded(); index++) {
                 Reply reply = replies.get(index);
                 if (reply.portal.statement().returnsRows()) {
+                    if (reply.portal.isUndescribed()) {
+                        reply.portal.statement().describeResult(out, reply.portal.formats());
+                    }
                     reply.outcome.decodeReturnedRows().forEach(row -> reply.portal.writeRow(session, row));
                 }
                 CommandTags.writeCompletion(out, reply.command, reply.outcome.countRows());

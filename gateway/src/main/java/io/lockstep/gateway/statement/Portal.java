@@ -12,6 +12,7 @@ public final class Portal {
     private final FormatCodes formats;
     private boolean hasStarted;
     private boolean isHoldable;
+    private boolean isUndescribed;
     private @Nullable RowCursor cursor;
 
     public Portal(PreparedStatement statement, Object[] parameters, FormatCodes formats) {
@@ -43,6 +44,14 @@ public final class Portal {
 
     boolean isHoldable() {
         return isHoldable;
+    }
+
+    boolean isUndescribed() {
+        return isUndescribed;
+    }
+
+    void markUndescribed() {
+        isUndescribed = true;
     }
 
     void markStarted() {

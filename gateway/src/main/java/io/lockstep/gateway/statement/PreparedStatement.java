@@ -2,11 +2,14 @@ package io.lockstep.gateway.statement;
 
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,17 @@ public final class PreparedStatement {
             BackendMessages.writeRowDescription(out, columns, formats);
         } else {
             compiled.writeRowDescription(out, formats);
+        }
+    }
+
+    /** Throws if {@code transaction} has failed and this statement does not end that state. */
+    void checkTransactionState(Transaction transaction) {
+        Command command = compiled.command();
+        if (transaction.isFailed()
+                && !(command instanceof SessionCommand.Commit
+                        || command instanceof SessionCommand.Rollback
+                        || command instanceof SessionCommand.RollbackToSavepoint)) {
+            throw new SqlException(Transaction.FAILED);
         }
     }
 

@@ -45,11 +45,7 @@ public final class StatementExecutor {
     public CompletableFuture<Void> execute(Portal portal, int maxRowCount) {
         long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? RowCursor.ALL_ROWS : maxRowCount;
         Command command = portal.statement().compiled().command();
-        if (transaction.isFailed() && !portal.statement().compiled().isEmpty() && !endsFailedState(command)) {
-            throw new SqlException(
-                    SqlState.IN_FAILED_SQL_TRANSACTION,
-                    "current transaction is aborted, commands ignored until end of transaction block");
-        }
+        portal.statement().checkTransactionState(transaction);
         if (portal.hasStarted()) {
             return flushWrites().thenCompose(_ -> sendRows(portal, rowLimit));
         }
@@ -58,6 +54,16 @@ public final class StatementExecutor {
         return replies.isEmpty() || joinsQueuedWrites
                 ? start(portal, rowLimit)
                 : flushWrites().thenCompose(_ -> start(portal, rowLimit));
+    }
+
+    /** Runs a statement of the simple protocol, where a write describes its result only if it succeeds. */
+    public CompletableFuture<Void> describeAndExecute(Portal portal) {
+        if (portal.statement().compiled().command() instanceof Command.Write) {
+            portal.markUndescribed();
+        } else if (portal.statement().returnsRows()) {
+            portal.statement().describeResult(session.output(), portal.formats());
+        }
+        return execute(portal, 0);
     }
 
     /** Runs the queued writes, without committing them, and writes their replies. */
@@ -240,11 +246,5 @@ public final class StatementExecutor {
                                 factory.coerce(execute.arguments().get(i), types.get(i), CastContext.ASSIGNMENT))
                         .evaluate(new Object[0], context));
         return new Portal(target, arguments, caller.formats());
-    }
-
-    private static boolean endsFailedState(Command command) {
-        return command instanceof SessionCommand.Commit
-                || command instanceof SessionCommand.Rollback
-                || command instanceof SessionCommand.RollbackToSavepoint;
     }
 }

@@ -3,6 +3,7 @@ package io.lockstep.gateway.statement;
 import com.google.common.collect.Maps;
 import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.Transaction;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Command;
@@ -52,7 +53,12 @@ public final class StatementRegistry {
     }
 
     public PreparedStatement prepare(ParsedStatement parsed) {
-        CompiledStatement compiled = parsed.compile(session);
+        CompiledStatement compiled;
+        try {
+            compiled = parsed.compile(session);
+        } catch (SqlException e) {
+            throw session.transaction().isFailed() ? new SqlException(Transaction.FAILED) : e;
+        }
         List<ResultColumn> columns = switch (compiled.command()) {
             case SessionCommand.Show show -> SessionCommands.describeShow(show.name());
             case SessionCommand.Fetch fetch
@@ -62,7 +68,11 @@ public final class StatementRegistry {
                 getStatement(execute.name()).columns();
             default -> compiled.bound().columns();
         };
-        return new PreparedStatement(parsed, compiled, columns);
+        PreparedStatement statement = new PreparedStatement(parsed, compiled, columns);
+        if (!compiled.isEmpty()) {
+            statement.checkTransactionState(session.transaction());
+        }
+        return statement;
     }
 
     public void addStatement(String name, PreparedStatement statement) {
@@ -105,6 +115,7 @@ public final class StatementRegistry {
     }
 
     public void addPortal(String name, Portal portal) {
+        portal.statement().checkTransactionState(session.transaction());
         if (name.isEmpty()) {
             closePortal(name);
             unnamedPortal = portal;
