@@ -71,7 +71,7 @@ public final class Gateway {
                 secretRandom,
                 runtime.loop(0).wallClockMicros());
         this.largeMessageBytes =
-                new Semaphore(Math.clamp(memoryBytes / 4, PgConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
+                new Semaphore(Math.clamp(memoryBytes / 4, 2 * PgConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
         this.backends = new LaneBackend[runtime.loopCount()];
         var _ = runtime.metrics().gauge("lockstep.gateway.connections", clients, ClientRegistry::size);
     }

@@ -75,6 +75,10 @@ final class InputBuffer {
         }
     }
 
+    boolean hasReservation() {
+        return reservedBytes > 0;
+    }
+
     void releaseReservation() {
         if (reservedBytes > 0) {
             pool.releaseLargeMessage(reservedBytes);
@@ -82,14 +86,15 @@ final class InputBuffer {
         }
     }
 
+    /** Reserves what has arrived, so that a header alone takes nothing from other clients. */
     private void reserveMemory(int length) {
-        if (length > LARGE_MESSAGE_BYTES && reservedBytes == 0) {
-            if (!pool.tryReserveLargeMessage(length)) {
+        if (size() > LARGE_MESSAGE_BYTES) {
+            if (!pool.tryReserveLargeMessage(size() - reservedBytes)) {
                 throw new SqlException(
                         SqlState.INSUFFICIENT_RESOURCES,
                         "no memory for a message of " + length + " bytes: too many large messages are in transit");
             }
-            reservedBytes = length;
+            reservedBytes = size();
         }
     }
 }

@@ -25,7 +25,8 @@ public final class PgConnection implements ConnectionHandler {
 
     private static final Logger LOG = LoggerFactory.getLogger(PgConnection.class);
     private static final int MAX_STARTUP_MESSAGE_BYTES = 10_000;
-    private static final long STARTUP_TIMEOUT_NANOS = SECONDS.toNanos(60);
+    /** The limit for authenticating, and for transmitting one large message. */
+    private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
     /** A blocked connection still reads this far ahead, to notice a disconnect. */
     private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
@@ -34,7 +35,8 @@ public final class PgConnection implements ConnectionHandler {
     private final OutputBuffer output;
     private final MessageReader body = new MessageReader();
     private final BindMessage bindMessage = new BindMessage(body);
-    private final Cancellable startupTimer;
+    private final EventLoop loop;
+    private @Nullable Cancellable timeout;
     private @Nullable StartupHandshake handshake;
     private @Nullable FrontendHandler handler;
     private @Nullable CopyInHandler copyHandler;
@@ -51,7 +53,8 @@ public final class PgConnection implements ConnectionHandler {
         this.connection = connection;
         this.input = new InputBuffer(pool);
         this.output = new OutputBuffer(connection, pool);
-        this.startupTimer = loop.schedule(STARTUP_TIMEOUT_NANOS, connection::close);
+        this.loop = loop;
+        this.timeout = loop.schedule(TIMEOUT_NANOS, connection::close);
         this.handshake = new StartupHandshake(connection, input, output, backend);
     }
 
@@ -152,7 +155,7 @@ public final class PgConnection implements ConnectionHandler {
     @Override
     public void onClosed() {
         isClosed = true;
-        startupTimer.cancel();
+        cancelTimeout();
         input.releaseReservation();
         FrontendHandler closedHandler = handler;
         handler = null;
@@ -211,8 +214,12 @@ public final class PgConnection implements ConnectionHandler {
         }
         int type = input.readMessage(true, MAX_MESSAGE_BYTES, body);
         if (type == InputBuffer.INCOMPLETE) {
+            if (timeout == null && input.hasReservation()) {
+                timeout = loop.schedule(TIMEOUT_NANOS, connection::close);
+            }
             return false;
         }
+        cancelTimeout();
         if (type == 'X') {
             flushNow();
             close();
@@ -240,7 +247,7 @@ public final class PgConnection implements ConnectionHandler {
             case IN_PROGRESS -> output.requestFlush();
             case CLOSED -> close();
             case AUTHENTICATED -> {
-                startupTimer.cancel();
+                cancelTimeout();
                 handler = current.openSession(this);
                 handshake = null;
             }
@@ -321,5 +328,12 @@ public final class PgConnection implements ConnectionHandler {
         String value = body.readString();
         body.expectEnd();
         return value;
+    }
+
+    private void cancelTimeout() {
+        if (timeout != null) {
+            timeout.cancel();
+            timeout = null;
+        }
     }
 }

@@ -111,6 +111,10 @@ final class StartupHandshake {
             throw new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
         }
+        if (connection.supportsTls() && !isEncrypted && !connection.isLoopback()) {
+            throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS")
+                    .withHint("Connect with sslmode=verify-full.");
+        }
         ScramVerifier verifier = backend.findVerifier(user, connection.isLoopback());
         if (verifier == null) {
             return Outcome.AUTHENTICATED;

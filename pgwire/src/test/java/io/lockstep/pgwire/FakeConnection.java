@@ -18,6 +18,7 @@ final class FakeConnection implements Connection {
     int writeCount;
     boolean writable = true;
     boolean reading = true;
+    boolean loopback = true;
     boolean encrypted;
     boolean closed;
 
@@ -63,7 +64,7 @@ final class FakeConnection implements Connection {
 
     @Override
     public boolean isLoopback() {
-        return true;
+        return loopback;
     }
 
     @Override

@@ -94,12 +94,12 @@ class PgConnectionTest implements Backend {
 
     @Test
     void largeMessagesShareABudgetThatADisconnectRestores() {
-        byte[] header = {'Q', 0, 0x0C, 0, 0};
+        byte[] partialMessage = Arrays.copyOf(new byte[] {'Q', 0, 0x0C, 0, 0}, 600_000);
         logIn();
-        send(header);
+        send(partialMessage);
         PgConnection first = server;
         logIn();
-        send(header);
+        send(partialMessage);
         assertClosedWith(SqlState.INSUFFICIENT_RESOURCES);
 
         first.onClosed();
@@ -125,6 +125,15 @@ class PgConnectionTest implements Backend {
         connect();
         send(SSL_REQUEST, STARTUP);
         assertClosedWith(SqlState.PROTOCOL_VIOLATION);
+    }
+
+    @Test
+    void remoteClientMustUseTlsIfTheNodeHasIt() {
+        connect();
+        socket.loopback = false;
+        send(STARTUP);
+
+        assertClosedWith(SqlState.INVALID_AUTHORIZATION_SPECIFICATION);
     }
 
     @Test

@@ -9,12 +9,14 @@ import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.AccessPath;
@@ -74,7 +76,9 @@ public final class PageRead {
         boolean isLatest = session.settings().readsLatest();
         if (transaction.holdsOneCut()) {
             return transaction.acquireSnapshot(isLatest).thenCompose(snapshot -> {
-                PreparedQuery.checkCatalogVersion(snapshot, catalogVersion);
+                if (snapshot.catalog().version() != catalogVersion) {
+                    throw new SqlException(ShardResult.STALE_PLAN);
+                }
                 return readRange(session, index, read, parameters, snapshot);
             });
         }

@@ -14,7 +14,6 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.RowSource;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,12 +103,6 @@ public final class PreparedQuery {
         return open(session, parameters).thenCompose(source -> RowSources.collectRows(session, source));
     }
 
-    static void checkCatalogVersion(Snapshot snapshot, long catalogVersion) {
-        if (snapshot.catalog().version() != catalogVersion) {
-            throw new SqlException(ShardResult.STALE_PLAN);
-        }
-    }
-
     private CompletableFuture<RowSource> openSource(StatementContext context) {
         Session session = context.session();
         if (storedScans.isEmpty()) {
@@ -146,24 +138,20 @@ public final class PreparedQuery {
     private RowSource executeAtSnapshot(
             StatementContext context, Snapshot snapshot, Map<Integer, List<Object[]>> lockedRows) {
         Session session = context.session();
-        Semaphore permits = session.lane().resources().scanPermits();
-        int permitCount =
-                storedScans.stream().filter(Plan.TableScan.class::isInstance).count() > keyedPaths.size() ? 1 : 0;
-        try {
-            checkCatalogVersion(snapshot, catalog.version());
-            if (!permits.tryAcquire(permitCount)) {
-                throw new SqlException(
-                        SqlState.INSUFFICIENT_RESOURCES, "too many table scans are running on this node");
-            }
-        } catch (SqlException e) {
-            session.transaction().releaseSnapshot(snapshot);
-            throw e;
+        RowSource rows = RowSources.addCloseAction(
+                execute(context, snapshot.cut(), lockedRows),
+                () -> session.transaction().releaseSnapshot(snapshot));
+        if (snapshot.catalog().version() != catalog.version()) {
+            rows.close();
+            throw new SqlException(ShardResult.STALE_PLAN);
         }
         session.token().addReadCut(snapshot.cut().number());
-        return RowSources.addCloseAction(execute(context, snapshot.cut(), lockedRows), () -> {
-            permits.release(permitCount);
-            session.transaction().releaseSnapshot(snapshot);
-        });
+        boolean scansAllShards =
+                storedScans.stream().filter(Plan.TableScan.class::isInstance).count() > keyedPaths.size();
+        return scansAllShards
+                ? new TableScanLease(
+                        rows, session.lane().loop(), session.lane().resources().scanPermits())
+                : rows;
     }
 
     private RowSource execute(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {

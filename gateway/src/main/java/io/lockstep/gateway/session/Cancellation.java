@@ -18,7 +18,8 @@ public final class Cancellation {
     public void cancel(SqlError error) {
         if (reason == null) {
             reason = error;
-            List.copyOf(listeners).forEach(Runnable::run);
+            // Nested requests end before the outer one, whose failure ends the statement.
+            List.copyOf(listeners).reversed().forEach(Runnable::run);
         }
     }
 

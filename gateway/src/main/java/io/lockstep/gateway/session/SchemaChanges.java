@@ -1,6 +1,5 @@
 package io.lockstep.gateway.session;
 
-import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -31,6 +30,7 @@ public final class SchemaChanges {
     private final Deque<Function<Catalog, CatalogChange>> compensations = new ArrayDeque<>();
 
     private int publishedCount;
+    private boolean followsRowChanges;
 
     SchemaChanges(Session session) {
         this.session = session;
@@ -39,6 +39,7 @@ public final class SchemaChanges {
     /** Adds {@code change}, which was bound against {@code catalog}. */
     public void add(Catalog catalog, CatalogChange change, List<Validation> validations) {
         steps.add(new Step(change, validations, catalog, catalog.apply(change)));
+        followsRowChanges = !session.transaction().getLockedKeys().isEmpty();
     }
 
     /** Publishes the changes so far, ahead of COMMIT. */
@@ -88,15 +89,34 @@ public final class SchemaChanges {
         return steps.getLast().after;
     }
 
-    CompletableFuture<Void> commit(boolean hasCommittedRows) {
-        if (hasCommittedRows) {
-            compensations.clear();
+    /**
+     * Commits a transaction that also has row changes. The schema goes first if it can, because it is the part that may
+     * fail, and a migration tool's version row must not outlive it. Rows that were written under the old schema go first,
+     * since the change could abort them.
+     */
+    CompletableFuture<Void> commitWith(Supplier<CompletableFuture<Void>> commitRows) {
+        if (!hasUnpublishedChanges()) {
+            return commitRows.get();
         }
-        return Futures.call(this::publish).exceptionally(failure -> {
-            SqlError error = Futures.toSqlError(failure);
-            throw new SqlException(
-                    hasCommittedRows ? PartialCommits.describe(error, "the transaction's row changes") : error);
-        });
+        if (followsRowChanges) {
+            return commitRows
+                    .get()
+                    .thenRun(compensations::clear)
+                    .thenCompose(_ -> runAfterPartialCommit(this::publish, "the transaction's row changes"));
+        }
+        boolean isReversible = CatalogUndo.isReversible(steps.get(publishedCount).before, getLocalCatalog());
+        return session.transaction()
+                .flush()
+                .thenCompose(_ -> isReversible
+                        ? publishEarly().thenCompose(_ -> commitRows.get())
+                        : publish()
+                                .thenCompose(
+                                        _ -> runAfterPartialCommit(commitRows, "the transaction's schema changes")));
+    }
+
+    /** Keeps the published changes, because rows may have been committed under them. */
+    void discardCompensations() {
+        compensations.clear();
     }
 
     void rollBackTo(int stepCount) {
@@ -127,7 +147,7 @@ public final class SchemaChanges {
                 });
     }
 
-    private CompletableFuture<Void> publish() {
+    CompletableFuture<Void> publish() {
         List<Step> batch = List.copyOf(steps.subList(publishedCount, steps.size()));
         if (batch.isEmpty()) {
             return Futures.DONE;
@@ -148,5 +168,12 @@ public final class SchemaChanges {
     private static CompletableFuture<Void> submit(Session session, CatalogChange change) {
         return session.changeSchema(
                 (onEffective, onError) -> session.lane().controller().changeCatalog(change, onEffective, onError));
+    }
+
+    private static CompletableFuture<Void> runAfterPartialCommit(
+            Supplier<CompletableFuture<Void>> step, String committedPart) {
+        return Futures.call(step).exceptionally(failure -> {
+            throw new SqlException(PartialCommits.describe(Futures.toSqlError(failure), committedPart));
+        });
     }
 }

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -22,6 +24,9 @@ public final class Transaction {
             "current transaction is aborted, commands ignored until end of transaction block");
 
     private static final int MAX_SAVEPOINT_COUNT = 10_000;
+    /** Each savepoint stores a position for each locked key. */
+    private static final int MAX_SAVEPOINT_KEY_COUNT = 1_000_000;
+
     private static final int[] NO_KEYS = {};
 
     private record Savepoint(String name, SessionParameters.State parameters, int[] writes, int schemaChangeCount) {}
@@ -187,14 +192,18 @@ public final class Transaction {
         if (committedWrites == null && committedChanges == null) {
             return finish(true);
         }
-        CompletableFuture<Void> outcome = committedWrites == null ? Futures.DONE : commitWrites(committedWrites);
-        if (committedChanges != null) {
-            outcome = outcome.thenCompose(_ -> committedChanges.commit(committedWrites != null));
-        }
+        CompletableFuture<Void> outcome = committedChanges == null
+                ? commitWrites(requireNonNull(committedWrites))
+                : committedWrites == null
+                        ? Futures.call(committedChanges::publish)
+                        : committedChanges.commitWith(() -> commitWrites(committedWrites));
         return outcome.whenComplete((_, failure) -> {
                     if (failure != null) {
                         // A failed COMMIT ends the block. If a statement before it failed, the client skips the COMMIT.
                         isInBlock &= committedWrites != null && committedWrites.hasFailedStatement();
+                        if (committedChanges != null && committedWrites != null && committedWrites.mayHaveCommitted()) {
+                            committedChanges.discardCompensations();
+                        }
                         savepoints.clear();
                     }
                 })
@@ -225,10 +234,12 @@ public final class Transaction {
 
     public void createSavepoint(String name) {
         checkInBlock("SAVEPOINT");
-        if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+        int maxCount = Math.min(
+                MAX_SAVEPOINT_COUNT,
+                MAX_SAVEPOINT_KEY_COUNT / Math.max(1, getLockedKeys().size()));
+        if (savepoints.size() >= maxCount) {
             throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "this transaction can have at most " + maxCount + " savepoints");
         }
         savepoints.add(new Savepoint(
                 name,

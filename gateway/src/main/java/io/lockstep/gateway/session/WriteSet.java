@@ -99,6 +99,11 @@ final class WriteSet {
         return hasFailedStatement || unsentCallCount > 0;
     }
 
+    boolean mayHaveCommitted() {
+        return participants.values().stream().anyMatch(participant -> participant.isCommitted)
+                || (failure != null && failure.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN));
+    }
+
     CompletableFuture<Void> flush() {
         return sendAll(
                 participants.values().stream()

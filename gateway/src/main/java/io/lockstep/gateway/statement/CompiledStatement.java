@@ -8,19 +8,23 @@ import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.write.PreparedWrite;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +119,38 @@ final class CompiledStatement {
     /** Returns whether the statement reads or writes a table or view. */
     boolean accessesRows() {
         return findWrite(command()) != null || (query != null && query.readsStoredRows());
+    }
+
+    /** Returns whether {@code other} has the same definition of everything that the statement reads and writes. */
+    boolean accessesSameRelationsIn(Catalog other) {
+        Command.Write change = findWrite(command());
+        List<Plan> plans = change == null
+                ? List.of(requireNonNull(findQuery(command())).plan())
+                : List.of(
+                        Plans.scanTable(catalog.getTable(change.plan().tableId())),
+                        new Plan.Project(
+                                Objects.requireNonNullElse(change.source(), Plans.SINGLE_ROW),
+                                change.computedParameters()));
+        return plans.stream().allMatch(plan -> scansSameRelationsIn(other, plan));
+    }
+
+    private boolean scansSameRelationsIn(Catalog other, Plan plan) {
+        return Plans.getScans(plan).stream().allMatch(scan -> switch (scan) {
+            case Plan.TableScan table ->
+                other.findTable(table.table().id()) != null
+                        && listTableVersions(other, table.table()).equals(listTableVersions(catalog, table.table()));
+            case Plan.ViewScan view ->
+                catalog.getView(view.viewId()).equals(other.findView(view.viewId()))
+                        && scansSameRelationsIn(
+                                other, catalog.getView(view.viewId()).plan());
+            case Plan.SystemScan _ -> true;
+        });
+    }
+
+    private static List<List<Integer>> listTableVersions(Catalog schema, Table root) {
+        return ShardPlan.listRelatedTables(schema, root.id()).stream()
+                .map(table -> List.of(table.storageId(), table.revision()))
+                .toList();
     }
 
     static Command.@Nullable Query findQuery(Command command) {

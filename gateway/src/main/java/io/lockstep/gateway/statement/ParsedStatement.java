@@ -39,9 +39,8 @@ public final class ParsedStatement {
         return textLength;
     }
 
-    /** Returns this statement bound to the session's schema and time zone. */
-    CompiledStatement compile(Session session) {
-        Catalog catalog = session.transaction().getCatalog();
+    /** Returns this statement bound to {@code catalog} and the session's time zone. */
+    CompiledStatement compile(Session session, Catalog catalog) {
         ZoneId timeZone = session.settings().timeZone();
         // The versions of a transaction's private catalogs are not unique.
         boolean isShared = !session.transaction().hasUnpublishedSchema();

@@ -7,6 +7,7 @@ import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
@@ -69,8 +70,8 @@ public final class PreparedStatement {
         return compiled;
     }
 
-    CompiledStatement recompile(Session session) {
-        CompiledStatement current = parsed.compile(session);
+    CompiledStatement recompile(Session session, Catalog catalog) {
+        CompiledStatement current = parsed.compile(session, catalog);
         if (!current.equals(compiled)) {
             if (!listResultTypes(current).equals(listResultTypes(compiled))
                     || !current.bound().parameterTypes().equals(parameterTypes())) {

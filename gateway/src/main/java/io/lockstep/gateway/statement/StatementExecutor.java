@@ -14,6 +14,7 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.ExpressionFactory;
@@ -85,13 +86,21 @@ public final class StatementExecutor {
         replies.addUndoAction(action);
     }
 
-    /** Starts the statement, and again under a newer schema if its plan turns out to be stale. */
+    /** Binds the statement to the schema that it has to run under. */
     private CompletableFuture<Void> start(Portal portal, long rowLimit) {
-        CompiledStatement statement = portal.statement().recompile(session);
+        CompiledStatement statement = portal.statement().recompile(session, transaction.getCatalog());
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
-        if (transaction.hasUnpublishedSchema() && statement.accessesRows()) {
-            return transaction.getSchemaChanges().publishEarly().thenCompose(_ -> start(portal, rowLimit));
+        if (!transaction.hasUnpublishedSchema() || !statement.accessesRows()) {
+            return run(statement, portal, rowLimit);
         }
+        Catalog published = session.lane().cluster().metadata().catalog();
+        return statement.accessesSameRelationsIn(published)
+                ? run(portal.statement().recompile(session, published), portal, rowLimit)
+                : transaction.getSchemaChanges().publishEarly().thenCompose(_ -> start(portal, rowLimit));
+    }
+
+    /** Runs the statement, and starts it again under a newer schema if its plan turns out to be stale. */
+    private CompletableFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
         long progress = session.progress();
         CompletableFuture<Void> outcome = dispatch(statement, portal, rowLimit);
         if (Futures.hasSucceeded(outcome)) {

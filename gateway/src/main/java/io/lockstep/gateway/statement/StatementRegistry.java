@@ -55,7 +55,7 @@ public final class StatementRegistry {
     public PreparedStatement prepare(ParsedStatement parsed) {
         CompiledStatement compiled;
         try {
-            compiled = parsed.compile(session);
+            compiled = parsed.compile(session, session.transaction().getCatalog());
         } catch (SqlException e) {
             throw session.transaction().isFailed() ? new SqlException(Transaction.FAILED) : e;
         }

@@ -158,4 +158,20 @@ class TransactionIT extends TwoSessionFixture {
         assertThat(second.query("SELECT pg_advisory_unlock(2), pg_advisory_unlock(2)"))
                 .isEqualTo("t,f");
     }
+
+    @Test
+    void versionRowOfAMigrationCommitsOnlyWithItsSchemaChange() throws Exception {
+        first.execute("CREATE TABLE legacy (id int PRIMARY KEY)", "INSERT INTO legacy VALUES (-1)");
+        first.execute(
+                "BEGIN", "ALTER TABLE legacy ADD CHECK (id > 0)", bind("UPDATE accounts SET balance = 1 WHERE id = @"));
+        first.assertFails("23514", "COMMIT");
+        assertThat(second.query(bind("SELECT balance FROM accounts WHERE id = @")))
+                .isEqualTo("100");
+
+        first.execute("BEGIN", "DROP TABLE legacy", bind("UPDATE accounts SET balance = 2 WHERE id = @"), "COMMIT");
+
+        assertThat(second.query(bind("SELECT balance FROM accounts WHERE id = @")))
+                .isEqualTo("2");
+        second.assertFails("42P01", "SELECT * FROM legacy");
+    }
 }
