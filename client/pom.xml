@@ -10,6 +10,12 @@
   <description>What the command-line clients share: URLs and connections</description>
 
   <dependencies>
+    <!-- The compiler reads these annotations in pgjdbc's API. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>4.3.1</version>
+    </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>

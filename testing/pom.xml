@@ -36,7 +36,7 @@
           <!-- Each fork runs a cluster of its own. -->
           <forkCount>0.2C</forkCount>
           <systemPropertyVariables>
-            <lockstep.root>${maven.multiModuleProjectDirectory}</lockstep.root>
+            <lockstep.root>${project.basedir}/..</lockstep.root>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -1,5 +1,6 @@
 package io.lockstep.cli;
 
+import io.lockstep.bench.BenchCommand;
 import io.lockstep.cli.cluster.ClusterCommand;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.sql.SqlException;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             VerifyCommand.class,
+            BenchCommand.class,
         })
 public final class Main implements IVersionProvider {
     /** Distinct from 1, with which a command reports that a check failed. */

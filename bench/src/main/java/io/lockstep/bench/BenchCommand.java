@@ -1,0 +1,112 @@
+package io.lockstep.bench;
+
+import io.lockstep.bench.data.Loader;
+import io.lockstep.bench.data.Scale;
+import io.lockstep.bench.data.Servers;
+import io.lockstep.bench.driver.LoadGenerator;
+import io.lockstep.bench.driver.RunOptions;
+import io.lockstep.bench.report.Limits;
+import io.lockstep.bench.report.Recording;
+import io.lockstep.bench.report.Report;
+import io.lockstep.client.DatabaseUrl;
+import io.lockstep.client.UrlOption;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code lockstep bench} commands. They use only the PostgreSQL protocol, so they also measure PostgreSQL. */
+@Command(name = "bench", description = "Run the Nestmarket benchmark against Lockstep or PostgreSQL.")
+public final class BenchCommand {
+    static final class LoadOptions {
+        @Option(names = "--customers", paramLabel = "N", description = "Each brings 50 orders and 5 reviews.")
+        long customerCount = 200_000;
+
+        @Option(names = "--best-seller-orders", paramLabel = "N", description = "Further orders, all of product 1.")
+        long bestSellerOrderCount = 3_000_000;
+
+        @Option(names = "--seed", paramLabel = "N", description = "Selects the data.")
+        long seed = 1;
+
+        @Option(names = "--connections", paramLabel = "N", description = "Parallel COPY streams.")
+        int connectionCount = 6;
+
+        @Option(
+                names = "--views-last",
+                description = "Build the views after the load instead of maintaining them during it.")
+        boolean buildsViewsLast;
+    }
+
+    static final class OutputOption {
+        @Option(
+                names = "--output",
+                paramLabel = "FILE",
+                description = "Write a JSON report, and an HTML plot beside it.")
+        @Nullable
+        Path file;
+    }
+
+    @Command(name = "load", description = "Create the schema and load generated data.")
+    void load(@Mixin UrlOption url, @Mixin LoadOptions options) throws Exception {
+        new Loader(
+                        Servers.discoverHosts(url.parseUrl()),
+                        options.connectionCount,
+                        new Scale(options.customerCount),
+                        options.bestSellerOrderCount,
+                        options.seed)
+                .load(options.buildsViewsLast);
+    }
+
+    @Command(
+            name = "run",
+            description = "Send checked traffic, then verify the views. Exits with 1 after a wrong answer.")
+    int run(
+            @Mixin UrlOption urlOption,
+            @Mixin RunOptions options,
+            @Mixin OutputOption output,
+            @Option(names = "--customers", paramLabel = "N", description = "As loaded. Default: count them.") @Nullable
+                    Long customerCount,
+            @Option(names = "--find-capacity", description = "Search for the highest rate at which the limits hold.")
+                    boolean findsCapacity,
+            @Option(names = "--skip-verify", description = "Do not verify the views; one process of a run is enough.")
+                    boolean skipsVerify)
+            throws Exception {
+        DatabaseUrl url = Servers.discoverHosts(urlOption.parseUrl());
+        Scale scale = new Scale(
+                customerCount != null ? customerCount : Servers.queryLong(url, "SELECT count(*) FROM customers"));
+        int exitCode;
+        try (LoadGenerator generator = new LoadGenerator(url, scale, options)) {
+            exitCode = publishReport((findsCapacity ? generator.findCapacity() : generator.run()).toReport(), output);
+        }
+        if (!skipsVerify) {
+            System.out.println(
+                    "final size: " + Servers.queryLong(url, "SELECT sum(order_count) FROM customers") + " orders");
+        }
+        return exitCode;
+    }
+
+    @Command(name = "merge", description = "Combine the JSON reports of processes that ran at the same time.")
+    int merge(@Mixin OutputOption output, @Parameters(arity = "1..*", paramLabel = "REPORT") List<Path> files)
+            throws IOException {
+        Report first = Report.read(files.getFirst());
+        Recording total = new Recording(first.durationSeconds(), first.windowSeconds());
+        for (Path file : files) {
+            total.add(Report.read(file));
+        }
+        return publishReport(total.toReport(), output);
+    }
+
+    private static int publishReport(Report report, OutputOption output) throws IOException {
+        report.print();
+        List<String> exceeded = Limits.listExceeded(report);
+        System.out.println(exceeded.isEmpty() ? "limits: held" : "limits exceeded: " + String.join("; ", exceeded));
+        if (output.file != null) {
+            report.write(output.file);
+        }
+        return report.violationCount() == 0 ? 0 : 1;
+    }
+}

@@ -1,0 +1,141 @@
+package io.lockstep.bench.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
+import io.lockstep.bench.data.RowGenerator.TableSource;
+import io.lockstep.client.DatabaseUrl;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Creates and fills the Nestmarket schema on Lockstep or on PostgreSQL. */
+public final class Loader {
+    private static final int COPY_CHUNK_CHARACTERS = 64 << 10;
+
+    private final DatabaseUrl url;
+    private final int connectionCount;
+    private final RowGenerator generator;
+
+    public Loader(DatabaseUrl url, int connectionCount, Scale scale, long bestSellerOrderCount, long seed) {
+        checkArgument(connectionCount > 0, "--connections must be positive, not %s", connectionCount);
+        checkArgument(bestSellerOrderCount >= 0, "--best-seller-orders must not be negative");
+        this.url = url;
+        this.connectionCount = connectionCount;
+        this.generator = new RowGenerator(scale, bestSellerOrderCount, seed);
+    }
+
+    /** Loads the data. Lockstep maintains its views meanwhile, unless {@code buildsViewsLast} is set. */
+    public void load(boolean buildsViewsLast)
+            throws IOException, SQLException, InterruptedException, ExecutionException {
+        List<String> schema = Splitter.on(';')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToList(readScript("schema.sql").replaceAll("--.*", ""));
+        Map<Boolean, List<String>> isTable =
+                schema.stream().collect(Collectors.partitioningBy(sql -> sql.startsWith("CREATE TABLE")));
+        List<String> before = requireNonNull(isTable.get(true));
+        List<String> after = requireNonNull(isTable.get(false));
+        try (Connection connection = url.connect()) {
+            if (!Servers.isLockstep(connection)) {
+                before = Lists.transform(before, sql -> sql.replaceAll(" REFERENCES \\w+", ""));
+                after = translateViewsForPostgres(after);
+            } else if (!buildsViewsLast) {
+                before = schema;
+                after = List.of();
+            }
+            executeAll(connection, "schema", before);
+            for (TableSource table : generator.listTables()) {
+                loadTable(table);
+            }
+            executeAll(connection, "views", after);
+        }
+    }
+
+    private static List<String> translateViewsForPostgres(List<String> statements) throws IOException {
+        Stream<String> views = statements.stream()
+                .filter(sql -> !sql.startsWith("CREATE INDEX"))
+                .map(sql -> sql.replace("MATERIALIZED VIEW", sql.contains("GROUP BY") ? "TABLE" : "VIEW"));
+        return Stream.concat(
+                        views, Stream.of(readScript("postgres-peer.sql"), "VACUUM (FREEZE, ANALYZE)", "CHECKPOINT"))
+                .toList();
+    }
+
+    private void loadTable(TableSource table) throws InterruptedException, ExecutionException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        long rowCount = 0;
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            for (Future<Long> copy : IntStream.range(0, connectionCount)
+                    .mapToObj(index -> executor.submit(() -> copyPartition(table, index)))
+                    .toList()) {
+                rowCount += copy.get();
+            }
+        }
+        double seconds = stopwatch.elapsed().toNanos() / 1e9;
+        System.out.printf(
+                Locale.ROOT,
+                "%-10s %6.1f s %,12d rows %,10.0f rows/s%n",
+                table.name(),
+                seconds,
+                rowCount,
+                rowCount / seconds);
+    }
+
+    private long copyPartition(TableSource table, int partitionIndex) throws SQLException {
+        try (Connection connection = url.connect(partitionIndex);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET lockstep.atomicity = 'per_key'");
+            CopyIn copy = connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY " + table.name() + " FROM STDIN WITH (FORMAT csv)");
+            StringBuilder csv = new StringBuilder();
+            for (long rank = partitionIndex + 1L; rank <= table.groupCount(); rank += connectionCount) {
+                table.groupWriter().accept(csv, rank);
+                if (csv.length() >= COPY_CHUNK_CHARACTERS || rank + connectionCount > table.groupCount()) {
+                    byte[] bytes = csv.toString().getBytes(UTF_8);
+                    copy.writeToCopy(bytes, 0, bytes.length);
+                    csv.setLength(0);
+                }
+            }
+            return copy.endCopy();
+        }
+    }
+
+    private static void executeAll(Connection connection, String stepName, List<String> statements)
+            throws SQLException {
+        if (statements.isEmpty()) {
+            return;
+        }
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try (Statement statement = connection.createStatement()) {
+            for (String sql : statements) {
+                statement.execute(sql);
+            }
+        }
+        System.out.printf(
+                Locale.ROOT, "%-10s %6.1f s%n", stepName, stopwatch.elapsed().toNanos() / 1e9);
+    }
+
+    private static String readScript(String name) throws IOException {
+        return Resources.toString(Resources.getResource("nestmarket/" + name), UTF_8);
+    }
+}

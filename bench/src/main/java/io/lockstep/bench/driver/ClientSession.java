@@ -1,0 +1,142 @@
+package io.lockstep.bench.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.bench.wire.PipelinedConnection;
+import io.lockstep.bench.wire.ResponseListener;
+import io.lockstep.bench.wire.ResultRow;
+import io.lockstep.bench.workload.Query;
+import io.lockstep.bench.workload.SessionChecker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of a {@link SessionPool}, with its requests in flight. It reconnects after a failure. */
+final class ClientSession implements ResponseListener {
+    private static final Duration RECONNECT_DELAY = Duration.ofSeconds(1);
+
+    private final ClientContext context;
+    private final int hostIndex;
+    private final Queue<Request> inFlight = new ArrayDeque<>();
+    private SessionChecker checker;
+    private @Nullable PipelinedConnection connection;
+    private @Nullable String error;
+    private boolean hasUnsentBytes;
+    private boolean isRollingBack;
+
+    ClientSession(ClientContext context, int hostIndex) throws IOException {
+        this.context = context;
+        this.hostIndex = hostIndex;
+        this.checker = new SessionChecker(context.violations());
+        attach(openConnection());
+    }
+
+    int hostIndex() {
+        return hostIndex;
+    }
+
+    boolean isConnected() {
+        return connection != null;
+    }
+
+    boolean hasCapacity(int depth) {
+        return isConnected() && !isRollingBack && inFlight.size() < depth;
+    }
+
+    void send(Request request) {
+        request.operation().send(requireNonNull(connection));
+        connection.sync();
+        inFlight.add(request);
+        hasUnsentBytes = true;
+    }
+
+    void flush() {
+        try {
+            hasUnsentBytes = hasUnsentBytes && connection != null && !connection.flush();
+        } catch (IOException e) {
+            onFailure(e);
+        }
+    }
+
+    void receive() {
+        try {
+            requireNonNull(connection).receive(this);
+            flush();
+        } catch (IOException e) {
+            onFailure(e);
+        }
+    }
+
+    @Override
+    public void onRow(ResultRow row) {
+        inFlight.element().operation().onRow(row, checker);
+    }
+
+    @Override
+    public void onError(String sqlState, String message) {
+        error = sqlState + " " + message;
+    }
+
+    @Override
+    public void onReady() {
+        if (!isRollingBack) {
+            Request request = inFlight.remove();
+            if (error == null) {
+                request.operation().onSuccess(checker);
+            }
+            request.finish(error, requireNonNull(connection).token(), hostIndex);
+        }
+        error = null;
+        // After an error the server skips the pipelined COMMIT.
+        isRollingBack = requireNonNull(connection).isInTransaction();
+        if (isRollingBack) {
+            Query.ROLLBACK.send(connection);
+            connection.sync();
+            hasUnsentBytes = true;
+        }
+    }
+
+    private void onFailure(IOException cause) {
+        try (var _ = connection) {
+            connection = null;
+            while (!inFlight.isEmpty()) {
+                inFlight.remove().finish(SessionPool.CONNECTION_FAILURE + " " + cause.getMessage(), null, hostIndex);
+            }
+            Thread.startVirtualThread(this::reconnect);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void reconnect() {
+        while (context.selector().isOpen()) {
+            try {
+                PipelinedConnection opened = openConnection();
+                context.tasks().add(() -> attach(opened));
+                return;
+            } catch (IOException _) {
+                LockSupport.parkNanos(RECONNECT_DELAY.toNanos());
+            }
+        }
+    }
+
+    private PipelinedConnection openConnection() throws IOException {
+        return PipelinedConnection.open(context.url(), hostIndex, Query.listStatements());
+    }
+
+    private void attach(PipelinedConnection opened) {
+        try {
+            opened.register(context.selector(), this);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        connection = opened;
+        checker = new SessionChecker(context.violations());
+        error = null;
+        isRollingBack = false;
+    }
+}

@@ -1,0 +1,219 @@
+package io.lockstep.bench.driver;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.bench.data.Scale;
+import io.lockstep.bench.driver.Request.Outcome;
+import io.lockstep.bench.report.Measure;
+import io.lockstep.bench.report.Recording;
+import io.lockstep.bench.workload.Operation;
+import io.lockstep.bench.workload.OperationMix;
+import io.lockstep.bench.workload.ReadBack;
+import io.lockstep.bench.workload.Write;
+import io.lockstep.client.DatabaseUrl;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Generates one thread's share of the load, follows writes with reads on other nodes, and records the outcomes. */
+final class ClientThread implements Closeable {
+    private static final int WRITES_PER_TOKEN_READ = 10;
+    private static final int TOKEN_READ_DEPTH = 64;
+    private static final int MAX_TOKEN_CONNECTIONS = 6;
+    private static final long REPRICING_INTERVAL_NANOS = MINUTES.toNanos(1);
+    private static final long FIRST_REPRICING_NANOS = SECONDS.toNanos(3);
+    private static final long VISIBILITY_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+    private final RunOptions options;
+    private final RandomGenerator random;
+    private final OperationMix mix;
+    private final ClientContext context;
+    private final SessionPool readers;
+    private final SessionPool writers;
+    private final List<SessionPool> tokenReaders = new ArrayList<>();
+    private final Queue<Request> polls = new ArrayDeque<>();
+    private final boolean repricesBestSeller;
+    private Recording recording = new Recording(1, 1);
+    private long measurementStartNanos;
+    private long nextRepricingNanos;
+    private long nextProbeNanos = System.nanoTime();
+    private long nextPollNanos = System.nanoTime();
+    private long pendingCount;
+
+    ClientThread(DatabaseUrl url, Scale scale, RunOptions options, int clientIndex) throws IOException {
+        this.options = options;
+        this.random = new SplittableRandom(options.seed * OperationMix.MAX_CLIENT_COUNT + clientIndex);
+        this.mix = new OperationMix(scale, random, clientIndex);
+        this.context = new ClientContext(
+                url, Selector.open(), new ConcurrentLinkedQueue<>(), violation -> recording.recordViolation(violation));
+        int readerCount = Math.ceilDiv(options.readConnectionCount, options.threadCount);
+        int writerCount = Math.ceilDiv(options.writeConnectionCount, options.threadCount);
+        this.readers = new SessionPool(context, clientIndex * readerCount, readerCount, options.depth);
+        this.writers = new SessionPool(context, clientIndex * writerCount, writerCount, 1);
+        int tokenReaderCount = Math.min(url.hosts().size(), MAX_TOKEN_CONNECTIONS);
+        for (int i = 0; i < tokenReaderCount; i++) {
+            tokenReaders.add(new SessionPool(context, clientIndex * tokenReaderCount + i, 1, TOKEN_READ_DEPTH));
+        }
+        this.repricesBestSeller = clientIndex == 0 && Double.isFinite(options.readsPerWrite);
+    }
+
+    /** Sends {@code rate} operations per second, or as many as possible if it is 0, and measures from a given time. */
+    Recording run(double rate, long startNanos, int durationSeconds) throws IOException {
+        recording = new Recording(durationSeconds, options.windowSeconds);
+        measurementStartNanos = startNanos;
+        nextRepricingNanos = startNanos + FIRST_REPRICING_NANOS;
+        long endNanos = startNanos + SECONDS.toNanos(durationSeconds);
+        long nextArrivalNanos = System.nanoTime();
+        for (long now = nextArrivalNanos; now < endNanos; now = System.nanoTime()) {
+            if (rate == 0) {
+                saturate(now);
+            }
+            for (;
+                    rate > 0 && nextArrivalNanos <= now;
+                    nextArrivalNanos += (long) (random.nextExponential() * 1e9 / rate)) {
+                submitNext(nextArrivalNanos);
+            }
+            if (repricesBestSeller && now >= nextRepricingNanos) {
+                nextRepricingNanos += REPRICING_INTERVAL_NANOS;
+                submit(
+                        writers,
+                        mix.repriceBestSeller(),
+                        now,
+                        outcome -> onWritten(outcome, Measure.BEST_SELLER_TOKEN_READ));
+            }
+            exchange(now);
+        }
+        while (pendingCount > 0 && System.nanoTime() < endNanos + 2 * SessionPool.TIMEOUT_NANOS) {
+            exchange(System.nanoTime());
+        }
+        for (long i = 0; i < pendingCount; i++) {
+            recording.recordError(endNanos - 1 - startNanos, SessionPool.TIMEOUT);
+        }
+        return recording;
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (Selector selector = context.selector()) {
+            for (SelectionKey key : selector.keys()) {
+                key.channel().close();
+            }
+        }
+    }
+
+    /** Submits until reads or writes have no free connection, which keeps their ratio. */
+    private void saturate(long now) {
+        readers.dispatch(now);
+        writers.dispatch(now);
+        while (!readers.hasBacklog() && !writers.hasBacklog()) {
+            for (int i = 0; i < 4 * options.depth; i++) {
+                submitNext(now);
+            }
+            readers.dispatch(now);
+            writers.dispatch(now);
+        }
+    }
+
+    private void exchange(long now) throws IOException {
+        while (!context.tasks().isEmpty()) {
+            context.tasks().remove().run();
+        }
+        if (now >= nextPollNanos) {
+            nextPollNanos = now + POLL_INTERVAL_NANOS;
+            polls.forEach(readers::submit);
+            polls.clear();
+        }
+        readers.dispatch(now);
+        writers.dispatch(now);
+        tokenReaders.forEach(pool -> pool.dispatch(now));
+        context.selector().select(key -> ((ClientSession) key.attachment()).receive(), 1);
+    }
+
+    private void submitNext(long scheduledNanos) {
+        if (random.nextDouble() < 1 / (1 + options.readsPerWrite)) {
+            Measure readBack = random.nextInt(WRITES_PER_TOKEN_READ) == 0 ? Measure.TOKEN_READ : null;
+            Write write = random.nextDouble() < options.hotWriteFraction ? mix.repriceBestSeller() : mix.drawWrite();
+            submit(writers, write, scheduledNanos, outcome -> onWritten(outcome, readBack));
+        } else if (random.nextDouble() < options.hotReadFraction) {
+            submit(readers, mix.readBestSeller(), scheduledNanos, this::onRead);
+        } else {
+            submit(
+                    readers,
+                    options.onlyPage == null ? mix.drawRead() : mix.drawRead(options.onlyPage),
+                    scheduledNanos,
+                    this::onRead);
+        }
+    }
+
+    private void submit(SessionPool pool, Operation operation, long scheduledNanos, Consumer<Outcome> callback) {
+        pendingCount++;
+        pool.submit(new Request(operation, scheduledNanos, callback));
+    }
+
+    private void onWritten(Outcome outcome, @Nullable Measure readBack) {
+        long now = recordOutcome(outcome);
+        Write write = (Write) outcome.request().operation();
+        if (outcome.error() != null) {
+            return;
+        }
+        if (readBack != null) {
+            submit(
+                    selectTokenReader(outcome.hostIndex()),
+                    write.createReadBack(readBack, outcome.token()),
+                    now,
+                    this::onRead);
+        } else if (now >= nextProbeNanos) {
+            nextProbeNanos = now + VISIBILITY_PROBE_INTERVAL_NANOS;
+            submit(readers, write.createReadBack(Measure.VISIBILITY, null), now, this::onRead);
+        }
+    }
+
+    private void onRead(Outcome outcome) {
+        Request request = outcome.request();
+        if (outcome.error() != null && outcome.error().startsWith(SessionPool.CONNECTION_FAILURE)) {
+            // As an application would, repeat the read on another node. Its latency includes both attempts.
+            (request.operation() instanceof ReadBack ? selectTokenReader(outcome.hostIndex()) : readers)
+                    .submit(request);
+        } else if (outcome.error() == null && request.operation() instanceof ReadBack read && read.needsPolling()) {
+            polls.add(request);
+        } else {
+            recordOutcome(outcome);
+        }
+    }
+
+    private SessionPool selectTokenReader(int avoidedHostIndex) {
+        Collections.rotate(tokenReaders, 1);
+        return tokenReaders.stream()
+                .filter(pool -> pool.isConnectedElsewhere(avoidedHostIndex))
+                .findFirst()
+                .orElse(tokenReaders.getFirst());
+    }
+
+    /** Returns the time of completion. */
+    private long recordOutcome(Outcome outcome) {
+        long now = System.nanoTime();
+        Request request = outcome.request();
+        long offsetNanos = request.scheduledNanos() - measurementStartNanos;
+        pendingCount--;
+        if (outcome.error() == null) {
+            recording.recordLatency(offsetNanos, request.operation().measure(), now - request.scheduledNanos());
+        } else {
+            recording.recordError(offsetNanos, outcome.error());
+        }
+        return now;
+    }
+}
