@@ -114,10 +114,25 @@ public final class KeyCodec {
     }
 
     public static void writeLong(ByteWriter output, long value) {
-        long magnitude = value < 0 ? ~value | 1 : value;
-        int byteCount = (Long.SIZE + 7 - Long.numberOfLeadingZeros(magnitude)) / Byte.SIZE;
-        output.writeByte(value < 0 ? INTEGER_ZERO - byteCount : INTEGER_ZERO + byteCount);
+        int byteCount = countSignificantBytes(value);
+        output.writeByte(getIntegerTag(value, byteCount));
         RowCodec.writeLowBytes(output, value, byteCount);
+    }
+
+    /** Returns the bytes of {@link #writeLong} left-aligned in a long, or 0 if there are more than eight. */
+    public static long packLong(long value) {
+        int byteCount = countSignificantBytes(value);
+        long payload = value << (Long.SIZE - byteCount * Byte.SIZE);
+        return byteCount == Long.BYTES ? 0 : Long.rotateRight(payload | getIntegerTag(value, byteCount), Byte.SIZE);
+    }
+
+    private static int countSignificantBytes(long value) {
+        long magnitude = value < 0 ? ~value | 1 : value;
+        return (Long.SIZE + 7 - Long.numberOfLeadingZeros(magnitude)) / Byte.SIZE;
+    }
+
+    private static int getIntegerTag(long value, int byteCount) {
+        return value < 0 ? INTEGER_ZERO - byteCount : INTEGER_ZERO + byteCount;
     }
 
     private static void writeString(ByteWriter output, byte[] bytes) {

@@ -3,7 +3,10 @@ package io.lockstep.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -40,6 +43,7 @@ public final class RowCodec {
     private static final int SHORT_TEXT = 32;
     private static final int SMALL_INTEGER = 128;
     private static final int UUID_BYTES = 16;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private RowCodec() {}
 
@@ -218,6 +222,11 @@ public final class RowCodec {
         return bytes[offset] == NULL;
     }
 
+    public static boolean isLong(byte[] bytes, int offset) {
+        int tag = bytes[offset];
+        return tag < 0 || (tag > INTEGER_BASE && tag < SHORT_TEXT);
+    }
+
     public static boolean readBoolean(byte[] bytes, int offset) {
         return bytes[offset] == TRUE;
     }
@@ -259,6 +268,9 @@ public final class RowCodec {
     }
 
     private static long readSigned(byte[] bytes, int start, int byteCount) {
+        if (start + Long.BYTES <= bytes.length) {
+            return (long) LONGS.get(bytes, start) >> (Long.SIZE - byteCount * Byte.SIZE);
+        }
         long value = bytes[start];
         for (int index = 1; index < byteCount; index++) {
             value = (value << Byte.SIZE) | (bytes[start + index] & 0xFF);

@@ -2,7 +2,10 @@ package io.lockstep.sql.type;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -14,6 +17,9 @@ import java.util.stream.LongStream;
 public final class AsciiWriter {
     public static final int MAX_LENGTH = 48;
 
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
+    private static final long EIGHT_DIGIT_LIMIT = 100_000_000;
     private static final int DAYS_PER_400_YEARS = 146_097;
     /** Days from 2000-01-01 to 2000-03-01, where a 400-year cycle with leap days at the end of the year starts. */
     private static final int MARCH_FIRST_DAY = 60;
@@ -28,6 +34,38 @@ public final class AsciiWriter {
     private AsciiWriter() {}
 
     public static int writeLong(byte[] output, int offset, long value) {
+        if (value < 0 || value >= EIGHT_DIGIT_LIMIT) {
+            return writeWideLong(output, offset, value);
+        }
+        long digits = spreadDigits(value);
+        int leadingZeroBits = Long.numberOfTrailingZeros(digits | Long.MIN_VALUE) & -Byte.SIZE;
+        LONGS.set(output, offset, (digits | ASCII_ZEROS) >>> leadingZeroBits);
+        return offset + Long.BYTES - (leadingZeroBits >> 3);
+    }
+
+    /** Returns the eight decimal digits of {@code value}, one per byte from the lowest. Each step halves all lanes at once. */
+    private static long spreadDigits(long value) {
+        // The multiplications and shifts divide by 10,000, 100 and 10, exactly for the ranges involved.
+        long high = (value * 109_951_163) >>> 40;
+        long quads = high | ((value - high * 10_000) << 32);
+        long hundreds = ((quads * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+        long pairs = hundreds | ((quads - hundreds * 100) << 16);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        return tens | ((pairs - tens * 10) << 8);
+    }
+
+    /** Writes three two-digit values with {@code separator} between them. */
+    private static int writeTriple(byte[] output, int offset, char separator, long first, long second, long third) {
+        long pairs = first | (second << 24) | (third << 48);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_0000_0F00_000FL;
+        LONGS.set(
+                output,
+                offset,
+                tens | ((pairs - tens * 10) << 8) | 0x3030_0030_3000_3030L | (separator * 0x0000_0100_0001_0000L));
+        return offset + Long.BYTES;
+    }
+
+    private static int writeWideLong(byte[] output, int offset, long value) {
         if (value >= 0) {
             return writeDigits(output, offset, value, countDigits(value));
         }
@@ -96,9 +134,8 @@ public final class AsciiWriter {
         long seconds = micros / DateTimes.MICROS_PER_SECOND;
         long hours = seconds / 3600;
         int secondOfHour = (int) (seconds - hours * 3600);
-        int end = writeDigits(output, offset, hours, hours < 100 ? 2 : countDigits(hours));
-        end = writeField(output, end, ':', secondOfHour / 60);
-        end = writeField(output, end, ':', secondOfHour % 60);
+        int end = hours < 100 ? offset : writeLong(output, offset, hours / 100);
+        end = writeTriple(output, end, ':', hours % 100, secondOfHour / 60, secondOfHour % 60);
         long fraction = micros - seconds * DateTimes.MICROS_PER_SECOND;
         if (fraction != 0) {
             output[end] = '.';
@@ -125,9 +162,14 @@ public final class AsciiWriter {
         int monthFromMarch = (5 * dayOfYear + 2) / 153;
         int year = 2000 + 400 * Math.floorDiv(shiftedDays, DAYS_PER_400_YEARS) + yearOfCycle + monthFromMarch / 10;
         int yearOfEra = year > 0 ? year : 1 - year;
-        int end = writeDigits(output, offset, yearOfEra, yearOfEra < 10_000 ? 4 : countDigits(yearOfEra));
-        end = writeField(output, end, '-', (monthFromMarch + 2) % 12 + 1);
-        return writeField(output, end, '-', dayOfYear - (153 * monthFromMarch + 2) / 5 + 1);
+        int end = writeDigits(output, offset, yearOfEra / 100, yearOfEra < 10_000 ? 2 : countDigits(yearOfEra / 100));
+        return writeTriple(
+                output,
+                end,
+                '-',
+                yearOfEra % 100,
+                (monthFromMarch + 2) % 12 + 1L,
+                dayOfYear - (153 * monthFromMarch + 2) / 5 + 1L);
     }
 
     private static int writeEra(byte[] output, int offset, long days) {
@@ -145,19 +187,13 @@ public final class AsciiWriter {
         return offset + 3;
     }
 
+    /** Writes {@code value} padded with zeros, and overwrites up to seven bytes after it. */
     private static int writeDigits(byte[] output, int offset, long value, int digitCount) {
-        long remaining = value;
-        int index = offset + digitCount;
-        while (index - offset >= 2) {
-            long quotient = remaining / 100;
-            int pairOffset = 2 * (int) (remaining - quotient * 100);
-            output[--index] = DIGIT_PAIRS[pairOffset + 1];
-            output[--index] = DIGIT_PAIRS[pairOffset];
-            remaining = quotient;
+        if (digitCount > Long.BYTES) {
+            int end = writeDigits(output, offset, value / EIGHT_DIGIT_LIMIT, digitCount - Long.BYTES);
+            return writeDigits(output, end, value % EIGHT_DIGIT_LIMIT, Long.BYTES);
         }
-        if (index > offset) {
-            output[offset] = (byte) ('0' + remaining);
-        }
+        LONGS.set(output, offset, (spreadDigits(value) | ASCII_ZEROS) >>> ((Long.BYTES - digitCount) * Byte.SIZE));
         return offset + digitCount;
     }
 

@@ -142,21 +142,42 @@ public final class BinaryFormat {
 
     /** Layout, all int16: group count, weight of the first group, sign, scale, then the base-10,000 groups. */
     private static void writeNumeric(ByteWriter output, BigDecimal value) {
-        BigDecimal stripped = value.abs().stripTrailingZeros();
-        int weight = Numerics.getWeight(value);
-        int fractionGroupCount = Math.ceilDiv(stripped.scale(), Numerics.GROUP_DIGITS);
-        int groupCount = value.signum() == 0 ? 0 : weight + 1 + fractionGroupCount;
-        output.writeShort(groupCount);
-        output.writeShort(weight);
-        output.writeShort(value.signum() < 0 ? NUMERIC_NEGATIVE : 0);
-        output.writeShort(value.scale());
-        String unscaled = stripped.movePointRight(fractionGroupCount * Numerics.GROUP_DIGITS)
-                .toBigInteger()
-                .toString();
-        String digits = Strings.padStart(unscaled, groupCount * Numerics.GROUP_DIGITS, '0');
-        for (int i = 0; i < groupCount; i++) {
-            output.writeShort(Integer.parseInt(digits, i * Numerics.GROUP_DIGITS, (i + 1) * Numerics.GROUP_DIGITS, 10));
+        byte[] text = value.toPlainString().getBytes(UTF_8);
+        writeNumeric(output, text, 0, text.length);
+    }
+
+    /** Writes the numeric whose plain ASCII form is {@code text[from, to)}, as base-10000 groups around the point. */
+    public static void writeNumeric(ByteWriter output, byte[] text, int from, int to) {
+        int start = text[from] == '-' ? from + 1 : from;
+        int point = start;
+        while (point < to && text[point] != '.') {
+            point++;
         }
+        int scale = Math.max(0, to - point - 1);
+        int firstWeight = (point - start - 1) / Numerics.GROUP_DIGITS;
+        int lastWeight = -Math.ceilDiv(scale, Numerics.GROUP_DIGITS);
+        while (firstWeight >= lastWeight && readGroup(text, start, point, to, firstWeight) == 0) {
+            firstWeight--;
+        }
+        while (firstWeight > lastWeight && readGroup(text, start, point, to, lastWeight) == 0) {
+            lastWeight++;
+        }
+        output.writeShort(firstWeight - lastWeight + 1);
+        output.writeShort(firstWeight < lastWeight ? 0 : firstWeight);
+        output.writeShort(start > from ? NUMERIC_NEGATIVE : 0);
+        output.writeShort(scale);
+        for (int weight = firstWeight; weight >= lastWeight; weight--) {
+            output.writeShort(readGroup(text, start, point, to, weight));
+        }
+    }
+
+    private static int readGroup(byte[] text, int start, int point, int end, int weight) {
+        int first = point - (weight + 1) * Numerics.GROUP_DIGITS + (weight < 0 ? 1 : 0);
+        int group = 0;
+        for (int i = first; i < first + Numerics.GROUP_DIGITS; i++) {
+            group = group * 10 + (i >= start && i < end ? text[i] - '0' : 0);
+        }
+        return group;
     }
 
     private static BigDecimal readNumeric(ByteBuffer input) {

@@ -26,7 +26,7 @@ final class PageScanner {
 
     private final RowCursor cursor;
     private final RowBatch batch;
-    private final RowWriter rowWriter = new RowWriter();
+    private final RowWriter rowWriter;
     private long remainingOffset;
     private long remainingLimit;
     private int rowCount;
@@ -36,6 +36,7 @@ final class PageScanner {
     PageScanner(BlockAccess access) {
         cursor = new RowCursor(access);
         batch = new RowBatch(access);
+        rowWriter = new RowWriter(access, batch);
     }
 
     /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
@@ -55,6 +56,7 @@ final class PageScanner {
         while (true) {
             boolean hasMore = fillBatch(program, cut);
             batch.joinLookups(program, tables, cut);
+
             for (int row = 0; row < batch.size(); row++) {
                 if (!writeCopies(program, row, output)) {
                     return continueAt(tables, request, cut, batch.copyEntryKey(row), true);
@@ -106,7 +108,7 @@ final class PageScanner {
                 remainingOffset = copy;
                 return false;
             }
-            if (!rowWriter.writeRow(program, batch, row, output)) {
+            if (!rowWriter.writeRow(program, row, output)) {
                 break;
             }
             rowCount++;

@@ -1,42 +1,43 @@
 package io.lockstep.view.read;
 
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.FieldType;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
+import io.lockstep.view.memory.Arena;
+import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LookupBatch;
 import io.lockstep.view.table.LookupTable;
 import io.lockstep.view.table.RowCursor;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A few spine rows and their lookup rows, as references into blocks. */
+/** A few spine rows and their lookup rows, as addresses of a {@link BlockAccess}. */
 final class RowBatch {
     static final int CAPACITY = 32;
     private static final int NULL_KEY = -1;
 
+    private final BlockAccess access;
     private final LookupBatch lookups;
     private final int[] keyStarts = new int[CAPACITY];
     private final int[] rowEnds = new int[CAPACITY];
     private final long[] weights = new long[CAPACITY];
     private final int[] lookupKeyIndexes = new int[CAPACITY];
-    /** Element {@code source * CAPACITY + row} of these two arrays locates one stored row. */
-    private byte[][] rowArrays = new byte[CAPACITY][];
+    /** Indexed by {@code source * CAPACITY + row}. */
+    private long[] rowAddresses = {};
 
-    private int[] rowStarts = new int[CAPACITY];
     private int size;
 
     RowBatch(BlockAccess access) {
+        this.access = access;
         lookups = new LookupBatch(access, CAPACITY);
     }
 
     void reset(ReadProgram program) {
         size = 0;
-        int length = (program.joins.length + 1) * CAPACITY;
-        if (rowStarts.length < length) {
-            rowArrays = new byte[length][];
-            rowStarts = new int[length];
+        if (rowAddresses.length < program.sourceCount * CAPACITY) {
+            rowAddresses = new long[program.sourceCount * CAPACITY];
         }
     }
 
@@ -49,74 +50,83 @@ final class RowBatch {
         return weights[row];
     }
 
-    byte[] getBytes(int source, int row) {
-        return rowArrays[source * CAPACITY + row];
+    long getRowAddress(int source, int row) {
+        return rowAddresses[source * CAPACITY + row];
     }
 
-    int getStart(int source, int row) {
-        return rowStarts[source * CAPACITY + row];
+    @Nullable
+    Object readValue(Field field, int row) {
+        long address = getRowAddress(field.source(), row);
+        byte[] bytes = access.getArray(address);
+        return RowCodec.readValue(bytes, RowCodec.skipFields(bytes, Arena.getOffset(address), field.index()));
     }
 
     byte[] copyIndexKey(int row) {
-        return Arrays.copyOfRange(rowArrays[row], keyStarts[row], rowStarts[row]);
+        return Arrays.copyOfRange(
+                access.getArray(rowAddresses[row]), keyStarts[row], Arena.getOffset(rowAddresses[row]));
     }
 
     /** Returns the index key followed by the spine row, which is unique. */
     byte[] copyEntryKey(int row) {
-        return Arrays.copyOfRange(rowArrays[row], keyStarts[row], rowEnds[row]);
+        return Arrays.copyOfRange(access.getArray(rowAddresses[row]), keyStarts[row], rowEnds[row]);
     }
 
     void add(RowCursor cursor, long weight) {
-        rowArrays[size] = cursor.getBytes();
         keyStarts[size] = cursor.getKeyStart();
-        rowStarts[size] = cursor.getRowStart();
+        rowAddresses[size] = cursor.toAddress(cursor.getRowStart());
         rowEnds[size] = cursor.getRowEnd();
         weights[size++] = weight;
     }
 
     void joinLookups(ReadProgram program, IndexTables tables, long cut) {
-        for (int i = 0; i < program.joins.length; i++) {
-            ReadProgram.Join join = program.joins[i];
-            LookupTable table = tables.getLookup(join.lookupIndex());
-            lookups.reset();
-            for (int row = 0; row < size; row++) {
-                lookupKeyIndexes[row] = addLookupKey(join.keyFields(), row);
+        for (ReadProgram.Join join : program.joins) {
+            if (!join.reusesKeys()) {
+                addLookupKeys(join.keyFields());
             }
+            LookupTable table = tables.getLookup(join.lookupIndex());
             lookups.prefetch(table);
-            findLookupRows(join, table, (i + 1) * CAPACITY, cut);
+            findLookupRows(join, table, cut);
         }
     }
 
-    private int addLookupKey(ReadProgram.Field[] keyFields, int row) {
-        ByteWriter key = lookups.getKeyWriter();
-        int keyStart = key.size();
-        for (ReadProgram.Field field : keyFields) {
-            byte[] bytes = getBytes(field.source(), row);
-            int offset = RowCodec.skipFields(bytes, getStart(field.source(), row), field.index());
-            if (RowCodec.isNull(bytes, offset)) {
-                key.setSize(keyStart);
+    private void addLookupKeys(Field[] keyFields) {
+        lookups.reset();
+        for (int row = 0; row < size; row++) {
+            long packedKey = keyFields.length == 1 ? packInteger(keyFields[0], row) : 0;
+            lookupKeyIndexes[row] = packedKey != 0 ? lookups.addPackedKey(packedKey) : addDecodedKey(keyFields, row);
+        }
+    }
+
+    private long packInteger(Field field, int row) {
+        long address = getRowAddress(field.source(), row);
+        byte[] bytes = access.getArray(address);
+        int offset = RowCodec.skipFields(bytes, Arena.getOffset(address), field.index());
+        return RowCodec.isLong(bytes, offset) ? KeyCodec.packLong(RowCodec.readLong(bytes, offset)) : 0;
+    }
+
+    private int addDecodedKey(Field[] keyFields, int row) {
+        ByteWriter key = new ByteWriter();
+        for (Field field : keyFields) {
+            Object value = readValue(field, row);
+            if (value == null) {
                 return NULL_KEY;
             }
-            if (RowCodec.typeAt(bytes, offset) == FieldType.LONG) {
-                KeyCodec.writeLong(key, RowCodec.readLong(bytes, offset));
-            } else {
-                KeyCodec.writeValue(key, RowCodec.readValue(bytes, offset));
-            }
+            KeyCodec.writeValue(key, value);
         }
-        return lookups.finishKey();
+        return lookups.addKey(key.toByteArray());
     }
 
-    private void findLookupRows(ReadProgram.Join join, LookupTable table, int base, long cut) {
-        int currentKeyIndex = NULL_KEY;
-        boolean isFound = false;
+    private void findLookupRows(ReadProgram.Join join, LookupTable table, long cut) {
+        int base = (join.lookupIndex() + 1) * CAPACITY;
+        int keyIndex = NULL_KEY;
+        long address = BlockAccess.NULL_ROW_ADDRESS;
         for (int row = 0; row < size; row++) {
-            if (lookupKeyIndexes[row] != currentKeyIndex) {
-                currentKeyIndex = lookupKeyIndexes[row];
-                isFound = currentKeyIndex != NULL_KEY && lookups.find(table, currentKeyIndex, cut);
+            if (lookupKeyIndexes[row] != keyIndex) {
+                keyIndex = lookupKeyIndexes[row];
+                address = keyIndex == NULL_KEY ? BlockAccess.NULL_ROW_ADDRESS : lookups.find(table, keyIndex, cut);
             }
-            rowArrays[base + row] = isFound ? lookups.getBytes() : join.nullRow();
-            rowStarts[base + row] = isFound ? lookups.getRowStart() : 0;
-            if (!isFound && join.isInner()) {
+            rowAddresses[base + row] = address;
+            if (address == BlockAccess.NULL_ROW_ADDRESS && join.isInner()) {
                 weights[row] = 0;
             }
         }

@@ -5,41 +5,46 @@ import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.storage.RowCodec;
+import io.lockstep.view.memory.Arena;
+import io.lockstep.view.table.BlockAccess;
 import java.util.List;
 
 /** Encodes the rows of a {@link RowBatch} in the {@link RowEncoding} of a program. */
 final class RowWriter {
     private static final byte DATA_ROW_TYPE = 'D';
 
+    private final BlockAccess access;
+    private final RowBatch batch;
     private final ByteWriter storedRow = new ByteWriter();
-    private final ByteWriter computedField = new ByteWriter();
-    /** Field i of a source starts at element {@code source * stride + i}, and ends at the next element. */
-    private int[] fieldOffsets = {};
+    private final ByteWriter scratch = new ByteWriter();
 
-    private int stride;
-
-    /** Appends a row, and returns false if the encoding omits it. */
-    boolean writeRow(ReadProgram program, RowBatch batch, int row, ByteWriter output) {
-        if (program.encoding instanceof RowEncoding.DataRows) {
-            output.writeByte(DATA_ROW_TYPE);
-            int lengthOffset = output.size();
-            output.writeInt(0);
-            output.writeShort(program.outputs.length);
-            writeFields(program, batch, row, output);
-            output.setInt(lengthOffset, output.size() - lengthOffset);
-            return true;
-        }
-        storedRow.reset();
-        writeFields(program, batch, row, storedRow);
-        return writeStoredRow(program.encoding, output);
+    RowWriter(BlockAccess access, RowBatch batch) {
+        this.access = access;
+        this.batch = batch;
     }
 
-    private boolean writeStoredRow(RowEncoding encoding, ByteWriter output) {
-        if (encoding instanceof RowEncoding.RowHashes) {
+    /** Appends a row, and returns false if the encoding omits it. */
+    boolean writeRow(ReadProgram program, int row, ByteWriter output) {
+        if (!(program.encoding instanceof RowEncoding.DataRows)) {
+            return writeStoredRow(program, row, output);
+        }
+        output.writeByte(DATA_ROW_TYPE);
+        int lengthOffset = output.size();
+        output.writeInt(0);
+        output.writeShort(program.columnCount);
+        writeFields(program, row, output);
+        output.setInt(lengthOffset, output.size() - lengthOffset);
+        return true;
+    }
+
+    private boolean writeStoredRow(ReadProgram program, int row, ByteWriter output) {
+        storedRow.reset();
+        writeFields(program, row, storedRow);
+        if (program.encoding instanceof RowEncoding.RowHashes) {
             output.writeLong(hashStoredRow());
             return true;
         }
-        if (encoding instanceof RowEncoding.BucketRows(int bucketCount, List<Integer> buckets)
+        if (program.encoding instanceof RowEncoding.BucketRows(int bucketCount, List<Integer> buckets)
                 && !buckets.contains(RowDigests.getBucket(hashStoredRow(), bucketCount))) {
             return false;
         }
@@ -49,54 +54,31 @@ final class RowWriter {
     }
 
     private long hashStoredRow() {
-        return RowDigests.hashRow(RowCodec.decode(storedRow.array(), 0, storedRow.size()), computedField);
+        return RowDigests.hashRow(RowCodec.decode(storedRow.array(), 0, storedRow.size()), scratch);
     }
 
-    private void writeFields(ReadProgram program, RowBatch batch, int row, ByteWriter output) {
-        locateFields(program, batch, row);
-        for (ReadProgram.Output column : program.outputs) {
-            if (column.computation() != null) {
-                computeField(column.computation(), program.combinedWidth, batch, row);
-                column.encoder().write(computedField.array(), 0, computedField.size(), output);
-                continue;
+    private void writeFields(ReadProgram program, int row, ByteWriter output) {
+        for (ReadProgram.Segment segment : program.segments) {
+            ReadProgram.Field start = segment.start();
+            long address = start == null ? BlockAccess.NULL_ROW_ADDRESS : batch.getRowAddress(start.source(), row);
+            byte[] bytes = access.getArray(address);
+            int offset = RowCodec.skipFields(bytes, Arena.getOffset(address), start == null ? 0 : start.index());
+            if (segment.computation() != null && RowCodec.isNull(bytes, offset)) {
+                bytes = computeField(segment.computation(), program.combinedWidth, row);
+                offset = 0;
             }
-            byte[] bytes = batch.getBytes(column.source(), row);
-            int element = column.source() * stride + column.fieldIndex();
-            int start = fieldOffsets[element];
-            int end = fieldOffsets[element + 1];
-            if (column.valueIfNull() != null && RowCodec.isNull(bytes, start)) {
-                bytes = column.valueIfNull();
-                start = 0;
-                end = bytes.length;
-            }
-            column.encoder().write(bytes, start, end, output);
+            segment.encoder().write(bytes, offset, output);
         }
     }
 
-    private void locateFields(ReadProgram program, RowBatch batch, int row) {
-        stride = program.combinedWidth + 1;
-        if (fieldOffsets.length < stride * program.fieldCounts.length) {
-            fieldOffsets = new int[stride * program.fieldCounts.length];
-        }
-        for (int source = 0; source < program.fieldCounts.length; source++) {
-            byte[] bytes = batch.getBytes(source, row);
-            int offset = batch.getStart(source, row);
-            fieldOffsets[source * stride] = offset;
-            for (int field = 1; field <= program.fieldCounts[source]; field++) {
-                offset = RowCodec.skipField(bytes, offset);
-                fieldOffsets[source * stride + field] = offset;
-            }
-        }
-    }
-
-    private void computeField(ReadProgram.Computation computation, int combinedWidth, RowBatch batch, int row) {
+    private byte[] computeField(ReadProgram.Computation computation, int combinedWidth, int row) {
         Object[] combinedRow = new Object[combinedWidth];
         for (int i = 0; i < computation.inputColumns().length; i++) {
-            ReadProgram.Field field = computation.inputFields()[i];
-            combinedRow[computation.inputColumns()[i]] = RowCodec.readValue(
-                    batch.getBytes(field.source(), row), fieldOffsets[field.source() * stride + field.index()]);
+            combinedRow[computation.inputColumns()[i]] =
+                    batch.readValue(computation.inputFields()[i], row);
         }
-        computedField.reset();
-        RowCodec.writeValue(computedField, computation.evaluator().evaluate(combinedRow, EvaluationContext.EMPTY));
+        scratch.reset();
+        RowCodec.writeValue(scratch, computation.evaluator().evaluate(combinedRow, EvaluationContext.EMPTY));
+        return scratch.array();
     }
 }

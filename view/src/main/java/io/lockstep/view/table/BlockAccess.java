@@ -2,22 +2,33 @@ package io.lockstep.view.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.storage.RowCodec;
 import io.lockstep.view.memory.Arena;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Opens blocks for one reader, which is inside an epoch guard. On an event loop it has no {@link BlockSource}: an
  * evicted block then appears empty, and the reader discards its result because {@link #hasMissed} is true.
+ *
+ * <p>Readers refer to bytes by {@link Arena} address. A negative slab index names an array of this reader.
  */
 public final class BlockAccess {
+    /** The address of a row of NULL fields that is wider than any stored row. */
+    public static final long NULL_ROW_ADDRESS = -1L << Integer.SIZE;
+
     private static final int CACHE_LINE_BYTES = 64;
+    private static final byte[] NULL_ROW = RowCodec.encode(new Object[Short.MAX_VALUE]);
 
     private final Arena arena;
     private final @Nullable BlockSource source;
-    private final Long2ObjectMap<LoadedBlock> loadedBlocks = new Long2ObjectLinkedOpenHashMap<>();
+    private final List<byte[]> ownArrays = new ArrayList<>(List.of(NULL_ROW));
+    private final List<LoadedBlock> loadedBlocks = new ArrayList<>();
+    private final Long2LongMap addressesByDiskId = new Long2LongOpenHashMap();
     private boolean hasMissed;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetch.
@@ -37,51 +48,55 @@ public final class BlockAccess {
     }
 
     public Collection<LoadedBlock> getLoadedBlocks() {
-        return loadedBlocks.values();
+        return loadedBlocks;
     }
 
-    void open(BlockTable table, int id, EntryCursor cursor) {
+    /** Returns the array in which {@link Arena#getOffset} locates {@code address}. */
+    public byte[] getArray(long address) {
+        return address >= 0 ? arena.getSlab(address) : ownArrays.get((int) ~(address >> Integer.SIZE));
+    }
+
+    /** Points {@code cursor} at a block and returns the block's address. */
+    long open(BlockTable table, int id, EntryCursor cursor) {
         long slot = table.getSlot(id);
-        if (slot > 0) {
-            byte[] slab = arena.getSlab(slot);
-            int offset = Arena.getOffset(slot);
-            cursor.open(slab, offset, offset + Arena.getLength(slab, offset));
-        } else if (source == null) {
-            hasMissed = true;
-            cursor.open(cursor.bytes, 0, 0);
-        } else {
-            openFromDisk(source, new DiskBlock(table, id, -slot), cursor);
-        }
+        long address = slot > 0 ? slot : load(new DiskBlock(table, id, -slot));
+        byte[] array = getArray(address);
+        int offset = Arena.getOffset(address);
+        cursor.open(
+                array,
+                offset,
+                address > 0 ? offset + Arena.getLength(array, offset) : address == NULL_ROW_ADDRESS ? 0 : array.length);
+        return address;
     }
 
     /** Loads the first {@code byteCount} bytes at a slot with independent reads, so that their cache misses overlap. */
     void prefetch(long slot, int byteCount) {
         if (slot > 0) {
             byte[] slab = arena.getSlab(slot);
-            int end = Math.min(slab.length, Arena.getOffset(slot) + byteCount);
             int sum = 0;
-            for (int offset = Arena.getOffset(slot) - 1; offset < end; offset += CACHE_LINE_BYTES) {
-                sum += slab[offset];
+            for (int distance = -1; distance < byteCount; distance += CACHE_LINE_BYTES) {
+                sum += slab[Math.min(Arena.getOffset(slot) + distance, slab.length - 1)];
             }
             prefetchSink = sum;
         }
     }
 
-    private void openFromDisk(BlockSource disk, DiskBlock block, EntryCursor cursor) {
-        LoadedBlock loaded = loadedBlocks.get(block.diskId());
-        if (loaded == null) {
-            byte[] bytes = disk.readBlock(block.diskId());
-            if (bytes == null) {
-                checkState(
-                        block.table().getSlot(block.id()) != -block.diskId(),
-                        "stored block %s is missing",
-                        block.diskId());
-                open(block.table(), block.id(), cursor);
-                return;
-            }
-            loaded = new LoadedBlock(block, bytes);
-            loadedBlocks.put(block.diskId(), loaded);
+    private long load(DiskBlock block) {
+        if (source == null) {
+            hasMissed = true;
+            return NULL_ROW_ADDRESS;
         }
-        cursor.open(loaded.bytes(), 0, loaded.bytes().length);
+        if (!addressesByDiskId.containsKey(block.diskId())) {
+            byte[] bytes = source.readBlock(block.diskId());
+            if (bytes == null) {
+                long slot = block.table().getSlot(block.id());
+                checkState(slot != -block.diskId(), "stored block %s is missing", block.diskId());
+                return slot > 0 ? slot : load(new DiskBlock(block.table(), block.id(), -slot));
+            }
+            addressesByDiskId.put(block.diskId(), (long) ~ownArrays.size() << Integer.SIZE);
+            ownArrays.add(bytes);
+            loadedBlocks.add(new LoadedBlock(block, bytes));
+        }
+        return addressesByDiskId.get(block.diskId());
     }
 }

@@ -59,10 +59,23 @@ final class EntryCursor {
 
     /** Advances {@link #entryStart} to the first entry at or above the key, and returns whether it equals the key. */
     boolean seek(byte[] key, int from, int to) {
+        long prefix = Keys.getPrefix(key, from, to);
         while (nextEntry()) {
-            int order = compareKey(key, from, to);
+            int order = Long.compareUnsigned(Keys.getPrefix(bytes, keyStart, keyEnd), prefix) < 0
+                    ? -1
+                    : compareKey(key, from, to);
             if (order >= 0) {
                 return order == 0;
+            }
+        }
+        return false;
+    }
+
+    /** Finds a left-aligned key of at most eight bytes. The prefix decides, because no key is a prefix of another. */
+    boolean seekPacked(long key) {
+        while (nextEntry()) {
+            if (Keys.getPrefix(bytes, keyStart, keyEnd) == key) {
+                return true;
             }
         }
         return false;

@@ -44,9 +44,12 @@ final class Keys {
 
     /** Returns the hash that selects a bucket. It is part of the stored format. */
     static int hash(byte[] key, int from, int to) {
-        return (int)
-                (to - from <= Long.BYTES
-                        ? HashCommon.murmurHash3(getPrefix(key, from, to))
-                        : KeyCodec.hash(key, from, to - from));
+        return to - from <= Long.BYTES
+                ? hashPacked(getPrefix(key, from, to))
+                : (int) KeyCodec.hash(key, from, to - from);
+    }
+
+    static int hashPacked(long key) {
+        return (int) HashCommon.murmurHash3(key);
     }
 }

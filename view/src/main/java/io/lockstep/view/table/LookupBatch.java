@@ -1,47 +1,47 @@
 package io.lockstep.view.table;
 
-import io.lockstep.runtime.codec.ByteWriter;
+import java.util.Arrays;
 
 /** Looks up several keys of a {@link LookupTable} in stages, so that their cache misses overlap. Used by one reader. */
 public final class LookupBatch {
-    private static final int PREFETCH_BYTES = 192;
+    private static final int PREFETCH_BYTES = 128;
 
     private final BlockAccess access;
-    private final EntryCursor entry = new EntryCursor();
-    private final ByteWriter keys = new ByteWriter(1024);
-    private final int[] keyOffsets;
+    /** Keys of at most eight bytes, left-aligned. Zero selects the element of {@link #longKeys} instead. */
+    private final long[] packedKeys;
+
+    private final byte[][] longKeys;
     private final int[] hashes;
     private final long[] slots;
     private int keyCount;
 
     public LookupBatch(BlockAccess access, int capacity) {
         this.access = access;
-        keyOffsets = new int[capacity + 1];
+        packedKeys = new long[capacity];
+        longKeys = new byte[capacity][];
         hashes = new int[capacity];
         slots = new long[capacity];
     }
 
     public void reset() {
-        keys.reset();
         keyCount = 0;
     }
 
-    /** Returns the buffer to append the next key to. */
-    public ByteWriter getKeyWriter() {
-        return keys;
+    /** Adds a result of {@link KeyCodec#packLong} and returns its index, which is the previous one if the key repeats. */
+    public int addPackedKey(long key) {
+        if (keyCount == 0 || packedKeys[keyCount - 1] != key) {
+            packedKeys[keyCount] = key;
+            hashes[keyCount++] = Keys.hashPacked(key);
+        }
+        return keyCount - 1;
     }
 
-    /** Ends the appended key and returns its index. A key that repeats the previous one gets the same index. */
-    public int finishKey() {
-        int start = keyOffsets[keyCount];
-        int hash = Keys.hash(keys.array(), start, keys.size());
-        if (keyCount > 0
-                && hash == hashes[keyCount - 1]
-                && Keys.compare(keys.array(), keyOffsets[keyCount - 1], start, keys.array(), start, keys.size()) == 0) {
-            keys.setSize(start);
-        } else {
-            hashes[keyCount++] = hash;
-            keyOffsets[keyCount] = keys.size();
+    /** Like {@link #addPackedKey}, for any key. */
+    public int addKey(byte[] key) {
+        if (keyCount == 0 || packedKeys[keyCount - 1] != 0 || !Arrays.equals(longKeys[keyCount - 1], key)) {
+            packedKeys[keyCount] = 0;
+            longKeys[keyCount] = key;
+            hashes[keyCount++] = Keys.hash(key, 0, key.length);
         }
         return keyCount - 1;
     }
@@ -55,24 +55,22 @@ public final class LookupBatch {
         }
     }
 
-    /** Returns whether the key at {@code index} has a row at {@code cut}, which {@link #getRowStart} then locates. */
-    public boolean find(LookupTable table, int index, long cut) {
+    /** Returns the address of the row that the key at {@code index} has at {@code cut}, or {@link BlockAccess#NULL_ROW_ADDRESS}. */
+    public long find(LookupTable table, int index, long cut) {
+        // A local cursor stays in registers, and storing its array needs no collector barrier.
+        EntryCursor entry = new EntryCursor();
         int bucket;
         do {
             bucket = table.findBucket(hashes[index]);
-            access.open(table.blocks, bucket, entry);
-            if (entry.seek(keys.array(), keyOffsets[index], keyOffsets[index + 1])) {
-                return entry.seekVersion(cut);
+            long blockAddress = access.open(table.blocks, bucket, entry);
+            if (packedKeys[index] != 0
+                    ? entry.seekPacked(packedKeys[index])
+                    : entry.seek(longKeys[index], 0, longKeys[index].length)) {
+                return entry.seekVersion(cut)
+                        ? blockAddress + entry.valueStart - entry.blockStart
+                        : BlockAccess.NULL_ROW_ADDRESS;
             }
         } while (bucket != table.findBucket(hashes[index]));
-        return false;
-    }
-
-    public byte[] getBytes() {
-        return entry.bytes;
-    }
-
-    public int getRowStart() {
-        return entry.valueStart;
+        return BlockAccess.NULL_ROW_ADDRESS;
     }
 }

@@ -22,6 +22,7 @@ public final class RowCursor {
     private boolean isReverse;
     private int leafDepth;
     private int rowStart;
+    private long arrayAddress;
 
     public RowCursor(BlockAccess access) {
         this.access = access;
@@ -66,6 +67,11 @@ public final class RowCursor {
 
     public byte[] getBytes() {
         return entry.bytes;
+    }
+
+    /** Converts an offset in {@link #getBytes} to an address of the {@link BlockAccess}. */
+    public long toAddress(int offset) {
+        return arrayAddress + offset;
     }
 
     public int getKeyStart() {
@@ -131,7 +137,7 @@ public final class RowCursor {
     private void openChunk(int id) {
         BlockTable table = requireNonNull(blocks);
         access.prefetch(table.getSlot(id), SortedTable.MAX_CHUNK_BYTES * 3 / 4);
-        access.open(table, id, entry);
+        arrayAddress = access.open(table, id, entry) - entry.blockStart;
         if (isReverse) {
             remainingOffsets.clear();
             while (entry.nextEntry() && isBelowUpperBound()) {

@@ -43,11 +43,13 @@ final class TestTables {
 
     void applyCut(List<Frame> frames) {
         for (Frame frame : frames) {
-            for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); reclaimer.reclaim()) {
+            ChangeReader change = new ChangeReader(frame.payload());
+            while (change.next()) {
                 while (!tables.apply(change, frame.cut())) {
                     loadMissingBlocks();
                 }
             }
+            reclaimer.reclaim();
         }
         tables.publish(frames.getLast().cut());
     }

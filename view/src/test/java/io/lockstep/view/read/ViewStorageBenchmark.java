@@ -39,7 +39,7 @@ final class ViewStorageBenchmark {
     /** Two seconds at 25,000 checkouts a second. */
     private static final int HISTORY_CUTS = 1000;
 
-    private static final int REQUEST_COUNT = 500_000;
+    private static final int REQUEST_COUNT = 200_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final int customerCount;
@@ -90,14 +90,14 @@ final class ViewStorageBenchmark {
                     index.replica.tables.getSpine().getBlocks().getResidentBytes() / (double) orderId,
                     index.replica.arena.getReservedBytes() / (double) orderId);
         }
-        for (int round = 0; round < 5; round++) {
+        for (int round = 0; round < 3; round++) {
             System.out.printf(
                     "us: history %.2f, binary %.2f, dashboard %.2f, product %.2f, checkout %.2f%n",
                     timeReads(history, false, this::drawCustomer),
                     timeReads(history, true, this::drawCustomer),
                     timeReads(dashboard, false, () -> getSeller(drawProduct())),
                     timeReads(productPage, false, this::drawProduct),
-                    applyCheckouts(200_000));
+                    applyCheckouts(100_000));
         }
     }
 
