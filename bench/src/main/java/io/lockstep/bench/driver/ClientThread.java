@@ -42,8 +42,9 @@ final class ClientThread implements Closeable {
     private final RandomGenerator random;
     private final OperationMix mix;
     private final ClientContext context;
-    private final SessionPool readers;
-    private final SessionPool writers;
+    private final RequestPool readers;
+    private final RequestPool writers;
+    private final @Nullable RequestPool routedTokenReaders;
     private final List<SessionPool> tokenReaders = new ArrayList<>();
     private final Queue<Request> polls = new ArrayDeque<>();
     private final boolean repricesBestSeller;
@@ -54,17 +55,27 @@ final class ClientThread implements Closeable {
     private long nextPollNanos = System.nanoTime();
     private long pendingCount;
 
-    ClientThread(DatabaseUrl url, Scale scale, RunOptions options, int clientIndex) throws IOException {
+    ClientThread(DatabaseUrl url, @Nullable Routes routes, Scale scale, RunOptions options, int clientIndex)
+            throws IOException {
         this.options = options;
         this.random = new SplittableRandom(options.seed * OperationMix.MAX_CLIENT_COUNT + clientIndex);
         this.mix = new OperationMix(scale, random, clientIndex);
         this.context = new ClientContext(
-                url, Selector.open(), new ConcurrentLinkedQueue<>(), violation -> recording.recordViolation(violation));
+                routes == null ? url : routes.url(),
+                Selector.open(),
+                new ConcurrentLinkedQueue<>(),
+                violation -> recording.recordViolation(violation));
         int readerCount = Math.ceilDiv(options.readConnectionCount, options.threadCount);
         int writerCount = Math.ceilDiv(options.writeConnectionCount, options.threadCount);
-        this.readers = new SessionPool(context, clientIndex * readerCount, readerCount, options.depth);
-        this.writers = new SessionPool(context, clientIndex * writerCount, writerCount, 1);
-        int tokenReaderCount = Math.min(url.hosts().size(), MAX_TOKEN_CONNECTIONS);
+        this.readers = routes != null
+                ? new RoutedPool(context, routes.viewHosts(), clientIndex, readerCount, options.depth)
+                : new SessionPool(context, clientIndex * readerCount, readerCount, options.depth);
+        this.writers = routes != null
+                ? new RoutedPool(context, routes.shardHosts(), clientIndex, writerCount, 1)
+                : new SessionPool(context, clientIndex * writerCount, writerCount, 1);
+        this.routedTokenReaders =
+                routes != null ? new RoutedPool(context, routes.viewHosts(), clientIndex, 1, TOKEN_READ_DEPTH) : null;
+        int tokenReaderCount = routes != null ? 0 : Math.min(url.hosts().size(), MAX_TOKEN_CONNECTIONS);
         for (int i = 0; i < tokenReaderCount; i++) {
             tokenReaders.add(new SessionPool(context, clientIndex * tokenReaderCount + i, 1, TOKEN_READ_DEPTH));
         }
@@ -140,6 +151,9 @@ final class ClientThread implements Closeable {
         readers.dispatch(now);
         writers.dispatch(now);
         tokenReaders.forEach(pool -> pool.dispatch(now));
+        if (routedTokenReaders != null) {
+            routedTokenReaders.dispatch(now);
+        }
         context.selector().select(key -> ((ClientSession) key.attachment()).receive(), 1);
     }
 
@@ -159,7 +173,7 @@ final class ClientThread implements Closeable {
         }
     }
 
-    private void submit(SessionPool pool, Operation operation, long scheduledNanos, Consumer<Outcome> callback) {
+    private void submit(RequestPool pool, Operation operation, long scheduledNanos, Consumer<Outcome> callback) {
         pendingCount++;
         pool.submit(new Request(operation, scheduledNanos, callback));
     }
@@ -195,7 +209,10 @@ final class ClientThread implements Closeable {
         }
     }
 
-    private SessionPool selectTokenReader(int avoidedHostIndex) {
+    private RequestPool selectTokenReader(int avoidedHostIndex) {
+        if (routedTokenReaders != null) {
+            return routedTokenReaders;
+        }
         Collections.rotate(tokenReaders, 1);
         return tokenReaders.stream()
                 .filter(pool -> pool.isConnectedElsewhere(avoidedHostIndex))

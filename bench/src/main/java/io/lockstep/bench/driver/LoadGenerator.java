@@ -9,6 +9,7 @@ import io.lockstep.bench.report.Report;
 import io.lockstep.client.DatabaseUrl;
 import java.io.Closeable;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,12 +35,13 @@ public final class LoadGenerator implements Closeable {
     private final List<ClientThread> clients = new ArrayList<>();
 
     public LoadGenerator(DatabaseUrl url, Scale scale, RunOptions options)
-            throws InterruptedException, ExecutionException {
+            throws InterruptedException, ExecutionException, SQLException {
         options.validate();
         this.options = options;
+        Routes routes = options.routesRequests ? Routes.fetch(url) : null;
         int firstIndex = options.processIndex * options.threadCount;
         for (Future<ClientThread> client : IntStream.range(firstIndex, firstIndex + options.threadCount)
-                .mapToObj(index -> executor.submit(() -> new ClientThread(url, scale, options, index)))
+                .mapToObj(index -> executor.submit(() -> new ClientThread(url, routes, scale, options, index)))
                 .toList()) {
             clients.add(client.get());
         }

@@ -66,6 +66,11 @@ public final class RunOptions {
             description = "Connections with one write transaction in flight.")
     int writeConnectionCount = 384;
 
+    @Option(
+            names = "--route",
+            description = "Send each read to a replica of its view partition and each write to its shard's leader.")
+    boolean routesRequests;
+
     @Option(names = "--seed", paramLabel = "N", description = "Selects the keys and values.")
     long seed = 1;
 

@@ -8,6 +8,9 @@ import io.lockstep.bench.wire.ResultRow;
 public interface Operation {
     Measure measure();
 
+    /** Returns the shard key of a write, or the partition key of a read. */
+    long routingKey();
+
     /** Buffers the statements, without the final Sync. */
     void send(PipelinedConnection connection);
 

@@ -42,6 +42,11 @@ final class OrderListRead implements Operation {
     }
 
     @Override
+    public long routingKey() {
+        return (Long) key[0];
+    }
+
+    @Override
     public void send(PipelinedConnection connection) {
         rowCount = 0;
         productsLength = 0;

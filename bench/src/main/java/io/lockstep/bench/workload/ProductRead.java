@@ -23,6 +23,11 @@ final class ProductRead implements Operation {
     }
 
     @Override
+    public long routingKey() {
+        return productId;
+    }
+
+    @Override
     public void send(PipelinedConnection connection) {
         rowCount = 0;
         Query.PRODUCT_PAGE.send(connection, productId);

@@ -33,6 +33,11 @@ public final class ReadBack implements Operation {
     }
 
     @Override
+    public long routingKey() {
+        return read.routingKey();
+    }
+
+    @Override
     public void send(PipelinedConnection connection) {
         if (token != null) {
             awaitsSessionRow = true;

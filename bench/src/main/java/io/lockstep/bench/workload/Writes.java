@@ -24,6 +24,11 @@ final class Writes {
         }
 
         @Override
+        public long routingKey() {
+            return lines.getFirst().customerId();
+        }
+
+        @Override
         public void send(PipelinedConnection connection) {
             Query.BEGIN.send(connection);
             Query.CHARGE_CUSTOMER.send(
@@ -75,6 +80,11 @@ final class Writes {
         }
 
         @Override
+        public long routingKey() {
+            return productId;
+        }
+
+        @Override
         public void send(PipelinedConnection connection) {
             Query.UPDATE_PRICE.send(connection, productId, priceCents);
         }
@@ -98,6 +108,11 @@ final class Writes {
 
     record StatusUpdate(OrderLine order, String status) implements Write {
         @Override
+        public long routingKey() {
+            return order.customerId();
+        }
+
+        @Override
         public void send(PipelinedConnection connection) {
             Query.UPDATE_STATUS.send(connection, order.customerId(), order.orderId(), status);
         }
@@ -114,6 +129,11 @@ final class Writes {
 
     record Review(long customerId, long productId, long score) implements Write {
         @Override
+        public long routingKey() {
+            return customerId;
+        }
+
+        @Override
         public void send(PipelinedConnection connection) {
             Query.UPSERT_REVIEW.send(connection, customerId, productId, score);
         }
@@ -129,6 +149,11 @@ final class Writes {
     }
 
     record NewProduct(long productId, long sellerId, long priceCents) implements Write {
+        @Override
+        public long routingKey() {
+            return productId;
+        }
+
         @Override
         public void send(PipelinedConnection connection) {
             Query.INSERT_PRODUCT.send(connection, productId, sellerId, "New listing no. " + productId, priceCents);

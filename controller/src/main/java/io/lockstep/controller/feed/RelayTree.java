@@ -7,8 +7,11 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Address;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The tree over the live nodes, which each node derives from the metadata. Below the first level a node has two
@@ -29,7 +32,15 @@ public final class RelayTree {
                 .filter(node -> node.nodeId() != leaderId)
                 .sorted(Comparator.comparingInt(RelayTree::computeRank))
                 .map(ClusterNode::nodeId)
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        // A relay that is down trades positions with a leaf, so that no other node needs new connections.
+        int leafIndex = nodeIds.size() - 1;
+        int relayCount = Math.max(FIRST_LEVEL_SIZE, nodeIds.size() / (FAN_OUT / 2));
+        for (int index = 0; index < relayCount; index++) {
+            while (index < leafIndex && !metadata.isLive(nodeIds.get(index))) {
+                Collections.swap(nodeIds, index, leafIndex--);
+            }
+        }
     }
 
     /** Returns the nodes whose parent is the controller. */
@@ -52,11 +63,9 @@ public final class RelayTree {
                 Service.CLUSTER_FEED.addressOn(nodeIds.get(parentIndex ^ 1)));
     }
 
-    /** Projectors come early because every view waits for them; nodes that are down come last, as leaves. */
+    /** Projectors come early because every view waits for them. */
     private static int computeRank(ClusterNode node) {
-        if (!node.isLive()) {
-            return 3;
-        }
+
         if (node.hasRole(Role.CONTROLLER)) {
             return 0;
         }
