@@ -1,6 +1,7 @@
 package io.lockstep.projector;
 
 import com.google.common.collect.Lists;
+import io.lockstep.projector.compiler.CompiledStage;
 import io.lockstep.projector.compiler.DataflowCompiler;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -10,9 +11,13 @@ import io.lockstep.protocol.cluster.Role;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's replica of one projector partition of one dataflow: all its stages. */
 final class ProjectorReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(ProjectorReplica.class);
+
     private final DataflowDefinition definition;
     private final int partition;
     private final List<StageReplica> stages;
@@ -21,7 +26,7 @@ final class ProjectorReplica {
     ProjectorReplica(Dataflow dataflow, int partition, ProjectorServices services) {
         this.definition = dataflow.definition();
         this.partition = partition;
-        stages = DataflowCompiler.compile(definition).stream()
+        stages = compileStages(definition).stream()
                 .filter(compiled -> partition < compiled.partitionCount())
                 .map(compiled -> new StageReplica(dataflow.definition(), partition, compiled, services))
                 .toList();
@@ -40,11 +45,11 @@ final class ProjectorReplica {
 
     /** Thread-safe. */
     ReplicaProgress getProgress() {
-        long appliedCut = Long.MAX_VALUE;
-        long durableCut = Long.MAX_VALUE;
+        long appliedCut = stages.isEmpty() ? ReplicaProgress.NO_CUT : Long.MAX_VALUE;
+        long durableCut = appliedCut;
         long scannedRowCount = 0;
         long totalRowCount = 0;
-        String failure = null;
+        String failure = stages.isEmpty() ? "the query could not be compiled" : null;
         for (StageReplica stage : stages) {
             StageReplica.Status status = stage.status();
             appliedCut = Math.min(appliedCut, status.stage().completedCut());
@@ -62,6 +67,16 @@ final class ProjectorReplica {
                 scannedRowCount,
                 totalRowCount,
                 failure);
+    }
+
+    /** A defect in the compiler must fail one build. Halting would repeat on every projector node after each restart. */
+    private static List<CompiledStage> compileStages(DataflowDefinition definition) {
+        try {
+            return DataflowCompiler.compile(definition);
+        } catch (RuntimeException e) {
+            LOG.error("Cannot compile dataflow {} of {}", definition.id(), definition.relationName(), e);
+            return List.of();
+        }
     }
 
     private long toReportedCut(long cut) {

@@ -46,7 +46,7 @@ final class LayoutPlanner {
             DeferredJoin join = factorisation.joins().get(index);
             if (join.isInner() || valueColumns.containsKey(index)) {
                 valueColumns.putIfAbsent(index, new ArrayList<>());
-                join.references().forEach(this::storeInputsOf);
+                join.references().forEach(this::storeReference);
             }
         }
         List<IndexLayout.Lookup> lookups = new ArrayList<>();
@@ -85,6 +85,14 @@ final class LayoutPlanner {
                         && !Factorisation.usesOnlySpine(column)
                         && isReferencedByAllPartitions(
                                 factorisation.joins().get(Factorisation.getJoinIndex(column.index()))));
+    }
+
+    private void storeReference(Expression reference) {
+        if (Factorisation.usesOnlySpine(reference)) {
+            addIfAbsent(spineColumns, reference);
+        } else {
+            storeInputsOf(reference);
+        }
     }
 
     private void storeInputsOf(Expression expression) {

@@ -82,6 +82,12 @@ class IndexLayoutTest {
                 .containsExactly("Flat columns (from products, orders): id, quantity");
     }
 
+    @Test
+    void computedJoinKeyIsStoredInTheSpine() {
+        assertThat(describeLayout("SELECT o.id, p.name FROM orders o JOIN products p ON p.id = o.product_id + 1", 0, 1))
+                .contains("Lookup columns (from products; replicated): name");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT id, now() FROM orders                   | now()
