@@ -15,6 +15,7 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -171,6 +172,8 @@ public final class ClusterMember {
         MutableClusterView view = new MutableClusterView(metadata, update.baseCut());
         GroupAgent groups = new GroupAgent(runtime.nodeId(), replication, view);
         NodeReporter reporter = new NodeReporter(endpoint, view, groups);
+        Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
+                .register(runtime.metrics());
         reporter.addCaughtUpCondition(replication::isCaughtUp);
         ClusterFeed feed = new ClusterFeed(endpoint, runtime.network(), view, () -> reporter.createStatus(incarnation));
         feed.onUpdate(sender, update);

@@ -6,7 +6,10 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
@@ -73,11 +76,38 @@ final class NodeReporter implements StatusReporter {
 
     NodeStatus createStatus(long incarnation) {
         long cutNumber = view.latestCut().number();
-        List<ReplicaProgress> replicas = progressSources.stream()
-                .flatMap(source -> source.get().stream())
-                .toList();
+
         return new NodeStatus(
-                endpoint.address().nodeId(), incarnation, ++statusSequence, isCaughtUp(), cutNumber, replicas);
+                endpoint.address().nodeId(), incarnation, ++statusSequence, isCaughtUp(), cutNumber, listProgress());
+    }
+
+    /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */
+    double computeViewLagSeconds() {
+        long latestNumber = view.latestCut().number();
+        long appliedNumber = latestNumber;
+        for (ReplicaProgress replica : listProgress()) {
+            Dataflow dataflow = view.metadata().dataflows().get(replica.dataflowId());
+            if (replica.role() == Role.VIEW
+                    && replica.appliedCut() != ReplicaProgress.NO_CUT
+                    && dataflow != null
+                    && dataflow.isReadableAt(latestNumber)) {
+                appliedNumber = Math.min(appliedNumber, replica.appliedCut());
+            }
+        }
+        // If that cut is no longer in memory, the oldest one that is gives a lower bound.
+        for (long number = Math.max(appliedNumber, latestNumber - MutableClusterView.RECENT_CUT_COUNT) + 1;
+                number <= latestNumber;
+                number++) {
+            Cut cut = view.findCut(number);
+            if (cut != null) {
+                return Math.max(0, loop.wallClockMicros() - cut.timeMicros()) / 1e6;
+            }
+        }
+        return 0;
+    }
+
+    private List<ReplicaProgress> listProgress() {
+        return progressSources.stream().flatMap(source -> source.get().stream()).toList();
     }
 
     /** Repeats what a lost message or a new controller leader may lack. */

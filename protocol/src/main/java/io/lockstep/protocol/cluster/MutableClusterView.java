@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link ClusterView} that one writer, the cluster feed or a test, publishes to. */
 public final class MutableClusterView implements ClusterView {
-    private static final int RECENT_CUT_COUNT = 8192;
+    public static final int RECENT_CUT_COUNT = 8192;
 
     private final AtomicReferenceArray<Cut> recentCuts = new AtomicReferenceArray<>(RECENT_CUT_COUNT);
     private final List<Listener> cutListeners = new CopyOnWriteArrayList<>();

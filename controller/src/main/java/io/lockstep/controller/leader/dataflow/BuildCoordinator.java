@@ -138,14 +138,16 @@ public final class BuildCoordinator {
     private Build planDataflows(Build build) {
         List<Dataflow> active = metadata.listDataflows(Dataflow.State.ACTIVE);
         List<Long> dataflowIds = new ArrayList<>();
-        for (DataflowSpec spec : DataflowSpec.listRequired(computeNextCatalog(build))) {
-            if (build.rebuiltIndexIds().contains(spec.indexId())
-                    || active.stream().noneMatch(spec::isComputedBy)) {
-                dataflowIds.add(build.dataflowIds().stream()
-                        .filter(id -> spec.isComputedBy(metadata.getDataflow(id)))
-                        .findFirst()
-                        .orElseGet(() -> placer.startDataflow(spec, draft.latestCut())));
-            }
+        List<DataflowSpec> specs = DataflowSpec.listRequired(computeNextCatalog(build)).stream()
+                .filter(spec -> build.rebuiltIndexIds().contains(spec.indexId())
+                        || active.stream().noneMatch(spec::isComputedBy))
+                .toList();
+        specs.forEach(spec -> spec.checkPlannable(metadata.current().settings().viewPartitions()));
+        for (DataflowSpec spec : specs) {
+            dataflowIds.add(build.dataflowIds().stream()
+                    .filter(id -> spec.isComputedBy(metadata.getDataflow(id)))
+                    .findFirst()
+                    .orElseGet(() -> placer.startDataflow(spec, draft.latestCut())));
         }
         build.dataflowIds().stream().filter(id -> !dataflowIds.contains(id)).forEach(metadata::removeDataflow);
         return build.withDataflows(dataflowIds, build.restartCount());

@@ -3,7 +3,10 @@ package io.lockstep.controller.leader.dataflow;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
@@ -45,6 +48,18 @@ public record DataflowSpec(
         boolean flat = view.isFlat() || indexId == DataflowDefinition.CHANGE_FEED_INDEX_ID;
         return new DataflowSpec(
                 relationId, view.name(), indexId, Plans.inlineViews(Plans.scanView(view), catalog), keys, flat);
+    }
+
+    /** Turns a planner defect into a failed statement; once committed, the dataflow would stop all its nodes. */
+    void checkPlannable(int viewPartitions) {
+        try {
+            var _ = IndexLayout.plan(plan, keys, flat, viewPartitions);
+        } catch (RuntimeException e) {
+            throw e instanceof SqlException refusal
+                    ? refusal
+                    : new SqlException(
+                            SqlState.INTERNAL_ERROR, "cannot plan the maintenance of " + relationName + ": " + e);
+        }
     }
 
     boolean isComputedBy(Dataflow dataflow) {
