@@ -1,7 +1,10 @@
 package io.lockstep.cli;
 
 import io.lockstep.bench.BenchCommand;
+import io.lockstep.cli.backup.BackupCommand;
+import io.lockstep.cli.backup.RestoreCommand;
 import io.lockstep.cli.cluster.ClusterCommand;
+import io.lockstep.cli.csv.ImportCommand;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.sql.SqlException;
 import java.io.IOException;
@@ -29,6 +32,9 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             VerifyCommand.class,
             BenchCommand.class,
+            ImportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
         })
 public final class Main implements IVersionProvider {
     /** Distinct from 1, with which a command reports that a check failed. */

@@ -1,0 +1,145 @@
+package io.lockstep.cli.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lockstep.cli.backup.Manifest.DataFile;
+import io.lockstep.cli.backup.Manifest.StoredFile;
+import io.lockstep.cli.transfer.Database;
+import io.lockstep.cli.transfer.RowProgress;
+import io.lockstep.client.UrlOption;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.postgresql.copy.CopyOut;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code lockstep backup}: copies every table in one read-only transaction, and so at one cut. */
+@Command(
+        name = "backup",
+        description =
+                "Save the schema, users, sequences and all table rows at one cut, while the cluster serves traffic.")
+@SuppressWarnings("NullAway.Init") // picocli sets the required fields.
+public final class BackupCommand implements Callable<Integer> {
+    private static final int DATA_FILE_BYTES = 16 << 20;
+
+    @Mixin
+    UrlOption source;
+
+    @Parameters(paramLabel = "DIR", description = "A new or empty directory.")
+    Path directory;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        try (Database database = Database.connect(source.parseUrl(), 0)) {
+            Catalog catalog = database.fetchCatalog();
+            checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
+            createPrivateDirectory();
+            List<DataFile> dataFiles = copyTables(database, catalog);
+            if (!database.fetchCatalog().tables().stream()
+                    .map(BackupCommand::identifyRevision)
+                    .toList()
+                    .containsAll(catalog.tables().stream()
+                            .map(BackupCommand::identifyRevision)
+                            .toList())) {
+                throw new IOException("a table was altered, truncated or dropped during the backup; run it again");
+            }
+            StoredFile catalogFile = StoredFile.write(
+                    directory, "catalog.bin", Codec.of(Catalog.class).encode(catalog));
+            Manifest manifest = new Manifest(
+                    Manifest.FORMAT_VERSION,
+                    Instant.now().toString(),
+                    catalogFile,
+                    dataFiles,
+                    fetchSequenceValues(database));
+            manifest.write(directory);
+            System.out.println("Saved " + manifest.countRows() + " rows of "
+                    + catalog.tables().size() + " tables in " + directory + ".");
+            return 0;
+        }
+    }
+
+    private static List<Integer> identifyRevision(Table table) {
+        return List.of(table.storageId(), table.revision());
+    }
+
+    private void createPrivateDirectory() throws IOException {
+        try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
+            checkArgument(entries.findAny().isEmpty(), "directory %s is not empty", directory);
+        }
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    }
+
+    private List<DataFile> copyTables(Database database, Catalog catalog) throws IOException, SQLException {
+        List<DataFile> dataFiles = new ArrayList<>();
+        database.execute("SET lockstep.read_consistency = 'latest'");
+        database.execute("BEGIN READ ONLY");
+        try (RowProgress progress = new RowProgress("Saving", RowProgress.UNKNOWN_TOTAL)) {
+            for (Table table : catalog.tables()) {
+                if (!table.hasPrimaryKey()) {
+                    continue;
+                }
+                CopyOut copy = database.getCopyManager()
+                        .copyOut("COPY " + Database.formatTarget(table, table.getVisibleColumns()) + " TO STDOUT");
+                while (copy.isActive()) {
+                    dataFiles.add(writeDataFile(copy, table, "rows-%06d.gz".formatted(dataFiles.size())));
+                    progress.advance(dataFiles.getLast().rowCount());
+                }
+            }
+        }
+        database.execute("COMMIT");
+        return dataFiles;
+    }
+
+    private DataFile writeDataFile(CopyOut copy, Table table, String fileName) throws IOException, SQLException {
+        ByteWriter text = new ByteWriter();
+        long rowCount = 0;
+        for (byte[] row; text.size() < DATA_FILE_BYTES && (row = copy.readFromCopy()) != null; rowCount++) {
+            text.writeBytes(row);
+        }
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream output = new FastGzipOutputStream(compressed)) {
+            output.write(text.array(), 0, text.size());
+        }
+        return new DataFile(table.name(), rowCount, StoredFile.write(directory, fileName, compressed.toByteArray()));
+    }
+
+    private static Map<String, Long> fetchSequenceValues(Database database) throws SQLException {
+        Map<String, Long> values = new TreeMap<>();
+        try (Statement statement = database.connection().createStatement();
+                ResultSet rows = statement.executeQuery(
+                        "SELECT sequence_name, last_value FROM lockstep.sequences WHERE last_value IS NOT NULL")) {
+            while (rows.next()) {
+                values.put(rows.getString(1), rows.getLong(2));
+            }
+        }
+        return values;
+    }
+
+    private static final class FastGzipOutputStream extends GZIPOutputStream {
+        FastGzipOutputStream(OutputStream output) throws IOException {
+            super(output, 1 << 16);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
+    }
+}

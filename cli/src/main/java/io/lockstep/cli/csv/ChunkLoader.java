@@ -1,0 +1,131 @@
+package io.lockstep.cli.csv;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lockstep.cli.transfer.Database;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.type.TextFormat;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** The second pass of an import: writes chunks of validated rows. Thread-safe. */
+final class ChunkLoader {
+    private static final int CHUNK_CHARACTERS = 2 << 20;
+
+    /** Consecutive rows. The same file always gives the same chunks. */
+    record Chunk(int index, List<CsvFile.Row> rows) {}
+
+    private final Table table;
+    private final List<Integer> columns;
+    private final RowConverter converter;
+    private final ImportJournal journal;
+    private final AtomicLong insertedRowCount = new AtomicLong();
+
+    ChunkLoader(ColumnMapping mapping, RowConverter converter, ImportJournal journal) {
+        this.table = mapping.table();
+        this.columns = mapping.listColumns();
+        this.converter = converter;
+        this.journal = journal;
+    }
+
+    static Iterator<Chunk> splitIntoChunks(Iterator<CsvFile.Row> rows) {
+        return IntStream.iterate(0, _ -> rows.hasNext(), index -> index + 1)
+                .mapToObj(index -> readChunk(index, rows))
+                .iterator();
+    }
+
+    private static Chunk readChunk(int index, Iterator<CsvFile.Row> source) {
+        List<CsvFile.Row> rows = new ArrayList<>();
+        for (long characterCount = 0; characterCount < CHUNK_CHARACTERS && source.hasNext(); ) {
+            rows.add(source.next());
+            for (String field : rows.getLast().fields()) {
+                characterCount += field == null ? 1 : field.length() + 1;
+            }
+        }
+        return new Chunk(index, rows);
+    }
+
+    long getInsertedRowCount() {
+        return insertedRowCount.get();
+    }
+
+    void load(Database database, Chunk chunk) throws IOException, SQLException {
+        if (journal.wasFinished(chunk.index())) {
+            return;
+        }
+        String lines = "lines " + chunk.rows().getFirst().lineNumber() + " to "
+                + chunk.rows().getLast().lineNumber();
+        boolean wasInterrupted = journal.wasStarted(chunk.index());
+        checkArgument(
+                !wasInterrupted || columns.containsAll(table.primaryKey()),
+                "cannot resume: the file lacks the primary key, so it is unknown which of %s were imported",
+                lines);
+        journal.markStarted(chunk.index());
+        try {
+            insertedRowCount.addAndGet(wasInterrupted ? insertMissingRows(database, chunk) : copyRows(database, chunk));
+        } catch (SQLException e) {
+            throw new SQLException(
+                    "the import stopped in " + lines + ": " + e.getMessage()
+                            + "\nRun the same command to resume; rows in these lines whose key exists are then skipped.",
+                    e.getSQLState(),
+                    e);
+        }
+        journal.markFinished(chunk.index());
+    }
+
+    private long copyRows(Database database, Chunk chunk) throws IOException, SQLException {
+        StringBuilder text = new StringBuilder(CHUNK_CHARACTERS);
+        for (CsvFile.Row row : chunk.rows()) {
+            Object[] values = converter.convert(row);
+            for (int column : columns) {
+                if (values[column] != null) {
+                    text.append('"')
+                            .append(formatValue(values, column).replace("\"", "\"\""))
+                            .append('"');
+                }
+                text.append(',');
+            }
+            text.setCharAt(text.length() - 1, '\n');
+        }
+        return database.getCopyManager()
+                .copyIn(
+                        "COPY " + Database.formatTarget(table, columns) + " FROM STDIN (FORMAT csv)",
+                        new ByteArrayInputStream(text.toString().getBytes(UTF_8)));
+    }
+
+    private long insertMissingRows(Database database, Chunk chunk) throws SQLException {
+        String sql = "INSERT INTO %s OVERRIDING SYSTEM VALUE VALUES (%s) ON CONFLICT %s DO NOTHING"
+                .formatted(
+                        Database.formatTarget(table, columns),
+                        String.join(", ", Collections.nCopies(columns.size(), "?")),
+                        Database.formatColumns(table, table.primaryKey()));
+        try (PreparedStatement insert = database.connection().prepareStatement(sql)) {
+            for (CsvFile.Row row : chunk.rows()) {
+                Object[] values = converter.convert(row);
+                for (int index = 0; index < columns.size(); index++) {
+                    int column = columns.get(index);
+                    insert.setObject(
+                            index + 1, values[column] == null ? null : formatValue(values, column), Types.OTHER);
+                }
+                insert.addBatch();
+            }
+            return Arrays.stream(insert.executeBatch()).sum();
+        }
+    }
+
+    private String formatValue(Object[] values, int column) {
+        return TextFormat.format(values[column], table.columns().get(column).type(), ZoneOffset.UTC);
+    }
+}

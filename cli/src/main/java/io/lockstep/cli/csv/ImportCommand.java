@@ -1,0 +1,148 @@
+package io.lockstep.cli.csv;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.lockstep.cli.transfer.Database;
+import io.lockstep.cli.transfer.ParallelLoader;
+import io.lockstep.cli.transfer.RowProgress;
+import io.lockstep.client.UrlOption;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.ZoneId;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lockstep import}: validates a whole CSV file, then loads it over several connections. */
+@Command(
+        name = "import",
+        description = "Load a CSV file into a table. The whole file is validated first; an interrupted load resumes.")
+@SuppressWarnings("NullAway.Init") // picocli sets the required fields.
+public final class ImportCommand implements Callable<Integer> {
+    @Mixin
+    UrlOption target;
+
+    @Parameters(index = "0", paramLabel = "TABLE")
+    String tableName;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "A file whose header row names the columns.")
+    Path path;
+
+    @Option(names = "--jobs", description = "Number of connections.")
+    int connectionCount = 4;
+
+    @Option(names = "--encoding", description = "Encoding of a file without a byte-order mark.")
+    Charset charset = UTF_8;
+
+    @Option(names = "--decimal-mark", description = "point or comma, if the file does not show which.")
+    Spelling.@Nullable DecimalMark decimalMark;
+
+    @Option(names = "--date-order", description = "dmy or mdy, if the file does not show which.")
+    Spelling.@Nullable DateOrder dateOrder;
+
+    @Option(names = "--time-zone", description = "Time zone of timestamps without an offset.")
+    ZoneId timeZone = ZoneId.of("UTC");
+
+    @Option(names = "--ignore-extra-columns", description = "Skip the columns that the table does not have.")
+    boolean ignoresExtraColumns;
+
+    @Option(names = "--journal", description = "File that records the progress (default: FILE.import-journal).")
+    @Nullable
+    Path journalPath;
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException, ExecutionException {
+        checkArgument(Files.isRegularFile(path), "%s does not exist or is not a regular file", path);
+        Table table = fetchTable();
+        try {
+            CsvFile file = CsvFile.inspect(path, charset, name -> ColumnMapping.findColumn(table, name) >= 0);
+            ColumnMapping mapping = ColumnMapping.match(table, file.header(), ignoresExtraColumns);
+            mapping.listIgnoredNames(file.header())
+                    .forEach(name ->
+                            System.err.println("Skipping column \"" + name + "\", which the table does not have."));
+            RowConverter converter = new RowConverter(
+                    file,
+                    mapping,
+                    new Spelling(
+                            decimalMark,
+                            dateOrder,
+                            file.format().getDelimiterString().equals(";")),
+                    timeZone);
+            long rowCount;
+            try (RowProgress progress = new RowProgress("Validating", RowProgress.UNKNOWN_TOTAL)) {
+                rowCount = new FileValidator(file, mapping, converter).validate(() -> progress.advance(1));
+            }
+            loadRows(file, mapping, converter, rowCount);
+            return 0;
+        } catch (UncheckedIOException e) {
+            checkArgument(
+                    !(e.getCause() instanceof CharacterCodingException),
+                    "%s is not valid %s; pass --encoding, for example windows-1252",
+                    path,
+                    charset);
+            throw new IOException(
+                    "cannot read " + path + ": " + requireNonNull(e.getCause()).getMessage(), e);
+        }
+    }
+
+    private Table fetchTable() throws SQLException {
+        try (Database database = Database.connect(target.parseUrl(), 0)) {
+            Catalog catalog = database.fetchCatalog();
+            Table table = catalog.findTable(
+                    catalog.findTable(tableName) != null
+                            ? tableName
+                            : tableName.toLowerCase(Locale.ROOT).replaceFirst("^public\\.", ""));
+            checkArgument(table != null, "table \"%s\" does not exist", tableName);
+            checkArgument(table.hasPrimaryKey(), "table \"%s\" needs a primary key before its first row", tableName);
+            return table;
+        }
+    }
+
+    private void loadRows(CsvFile file, ColumnMapping mapping, RowConverter converter, long rowCount)
+            throws IOException, SQLException, InterruptedException, ExecutionException {
+        ImportJournal journal = new ImportJournal(
+                journalPath != null ? journalPath : Path.of(path + ".import-journal"),
+                computeIdentity(mapping.table()));
+        ChunkLoader loader = new ChunkLoader(mapping, converter, journal);
+        try (Stream<CsvFile.Row> rows = file.readDataRows();
+                RowProgress progress = new RowProgress("Importing", rowCount)) {
+            ParallelLoader.loadAll(
+                    target.parseUrl(),
+                    connectionCount,
+                    ChunkLoader.splitIntoChunks(rows.iterator()),
+                    (database, chunk) -> {
+                        loader.load(database, chunk);
+                        progress.advance(chunk.rows().size());
+                    });
+        }
+        journal.delete();
+        long skippedRowCount = rowCount - loader.getInsertedRowCount();
+        System.out.println("Imported " + loader.getInsertedRowCount() + " rows into "
+                + mapping.table().name()
+                + (skippedRowCount == 0 ? "." : "; " + skippedRowCount + " rows existed already."));
+    }
+
+    private String computeIdentity(Table table) throws IOException, SQLException {
+        try (Database database = Database.connect(target.parseUrl(), 0)) {
+            return database.fetchClusterId() + " " + table.storageId() + " "
+                    + MoreFiles.asByteSource(path).hash(Hashing.sha256());
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.lockstep.cli.csv;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
+import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The regional conventions in which a file spells numbers and dates. Where one is null it is unknown, and a value that
+ * depends on it is refused.
+ */
+record Spelling(@Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder, boolean isSemicolonDelimited) {
+    private static final int MONTH_COUNT = 12;
+    private static final Pattern YEAR_LAST_DATE = Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4})\\b(.*)");
+    private static final Pattern YEAR_FIRST_DATE = Pattern.compile("(\\d{4})[./](\\d{1,2})[./](\\d{1,2})\\b(.*)");
+    private static final Pattern TWO_DIGIT_YEAR_DATE = Pattern.compile("\\d{1,2}[./-]\\d{1,2}[./-]\\d{1,2}\\b.*");
+    private static final Pattern SERIAL_DATE = Pattern.compile("\\d{1,6}([.,]\\d+)?");
+
+    enum DateOrder {
+        DMY,
+        MDY
+    }
+
+    enum DecimalMark {
+        POINT('.', ','),
+        COMMA(',', '.');
+
+        private final char mark;
+        private final CharMatcher groupSeparators;
+        private final Pattern pattern;
+
+        DecimalMark(char mark, char groupSeparator) {
+            String separators = groupSeparator + "' \u00a0\u202f";
+            this.mark = mark;
+            this.groupSeparators = CharMatcher.anyOf(separators);
+            this.pattern = Pattern.compile(
+                    "[+-]?(\\d*|[1-9]\\d{0,2}([" + separators + "]\\d{3})+)([" + mark + "]\\d*)?([eE][+-]?\\d+)?");
+        }
+
+        boolean accepts(String number) {
+            return pattern.matcher(number).matches();
+        }
+
+        String normalize(String number) {
+            return groupSeparators.removeFrom(number).replace(mark, '.');
+        }
+    }
+
+    /** Returns this spelling with the convention that {@code text} proves, if that was unknown. */
+    Spelling learnFrom(String text, SqlType type) {
+        if (decimalMark == null
+                && isNumber(type)
+                && DecimalMark.POINT.accepts(text) != DecimalMark.COMMA.accepts(text)) {
+            return new Spelling(
+                    DecimalMark.POINT.accepts(text) ? DecimalMark.POINT : DecimalMark.COMMA,
+                    dateOrder,
+                    isSemicolonDelimited);
+        }
+        Matcher date = YEAR_LAST_DATE.matcher(text);
+        if (dateOrder == null && hasDate(type) && date.matches()) {
+            if (Integer.parseInt(date.group(3)) > MONTH_COUNT) {
+                return new Spelling(decimalMark, DateOrder.MDY, isSemicolonDelimited);
+            }
+            if (Integer.parseInt(date.group(1)) > MONTH_COUNT || date.group(2).equals(".")) {
+                return new Spelling(decimalMark, DateOrder.DMY, isSemicolonDelimited);
+            }
+        }
+        return this;
+    }
+
+    /** Returns {@code text} in PostgreSQL's input syntax for {@code type}, or unchanged if it is not recognized. */
+    String normalize(String text, SqlType type) {
+        if (isNumber(type) && !CharMatcher.inRange('0', '9').matchesAllOf(text)) {
+            return type.isInteger() ? normalizeInteger(text) : normalizeNumber(text, false);
+        }
+        return hasDate(type) ? normalizeDate(text) : text;
+    }
+
+    private String normalizeInteger(String text) {
+        try {
+            BigDecimal number = new BigDecimal(normalizeNumber(text, true));
+            // A spreadsheet saves a long identifier as 1.23457E+15, which has lost its last digits.
+            checkArgument(
+                    number.scale() >= 0 || number.precision() - number.scale() < 12,
+                    "\"%s\" may have been rounded by a spreadsheet; export the column as text",
+                    text);
+            return Long.toString(number.longValueExact());
+        } catch (NumberFormatException | ArithmeticException e) {
+            return text;
+        }
+    }
+
+    private String normalizeNumber(String text, boolean isInteger) {
+        DecimalMark mark = Objects.requireNonNullElse(decimalMark, DecimalMark.POINT);
+        if (decimalMark == null && DecimalMark.COMMA.accepts(text)) {
+            boolean isAmbiguous = text.contains(",") || (text.contains(".") && (isInteger || isSemicolonDelimited));
+            checkArgument(!isAmbiguous, "\"%s\" is ambiguous; pass --decimal-mark point or --decimal-mark comma", text);
+        }
+        return mark.accepts(text) ? mark.normalize(text) : text;
+    }
+
+    private String normalizeDate(String text) {
+        if (text.indexOf('-') == "yyyy".length()) {
+            return text;
+        }
+        checkArgument(
+                !SERIAL_DATE.matcher(text).matches(),
+                "\"%s\" is a spreadsheet serial number; format the column as a date before exporting",
+                text);
+        checkArgument(
+                !TWO_DIGIT_YEAR_DATE.matcher(text).matches(),
+                "\"%s\" is ambiguous; export the year with four digits",
+                text);
+        Matcher date = YEAR_LAST_DATE.matcher(text);
+        if (date.matches()) {
+            checkArgument(dateOrder != null, "\"%s\" is ambiguous; pass --date-order dmy or --date-order mdy", text);
+            return date.replaceFirst(dateOrder == DateOrder.DMY ? "$4-$3-$1$5" : "$4-$1-$3$5");
+        }
+        return date.usePattern(YEAR_FIRST_DATE).matches() ? date.replaceFirst("$1-$2-$3$4") : text;
+    }
+
+    private static boolean isNumber(SqlType type) {
+        return type.isInteger() || type.isFloatingPoint() || type.is(TypeKind.NUMERIC);
+    }
+
+    private static boolean hasDate(SqlType type) {
+        return type.is(TypeKind.DATE) || type.is(TypeKind.TIMESTAMP) || type.is(TypeKind.TIMESTAMPTZ);
+    }
+}

@@ -1,0 +1,85 @@
+package io.lockstep.cli.transfer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.client.DatabaseUrl;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** A connection for commands that move table data. Values are exchanged as text in UTC. */
+public final class Database implements AutoCloseable {
+    private final Connection connection;
+
+    private Database(Connection connection) {
+        this.connection = connection;
+    }
+
+    /** Connects, preferring the host of {@code url} at {@code hostIndex} modulo the number of hosts. */
+    public static Database connect(DatabaseUrl url, int hostIndex) throws SQLException {
+        Database database = new Database(url.connect(hostIndex));
+        database.execute("SET TimeZone = 'UTC'");
+        database.execute("SET lockstep.atomicity = 'per_key'");
+        database.execute("SET lockstep.wait_timeout = '120s'");
+        return database;
+    }
+
+    public Connection connection() {
+        return connection;
+    }
+
+    public CopyManager getCopyManager() throws SQLException {
+        return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    public void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Returns the catalog, which includes the users only for an administrator. */
+    public Catalog fetchCatalog() throws SQLException {
+        return Codec.of(Catalog.class).decode((byte[]) queryValue("SELECT definition FROM lockstep.catalog"));
+    }
+
+    public long fetchClusterId() throws SQLException {
+        return (Long) queryValue("SELECT cluster_id FROM lockstep.catalog");
+    }
+
+    private Object queryValue(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            checkState(rows.next(), "%s returned no row", sql);
+            return rows.getObject(1);
+        }
+    }
+
+    public static String quoteIdentifier(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    /** Returns {@code "table" ("column", ...)}. */
+    public static String formatTarget(Table table, List<Integer> columns) {
+        return quoteIdentifier(table.name()) + " " + formatColumns(table, columns);
+    }
+
+    public static String formatColumns(Table table, List<Integer> columns) {
+        return columns.stream()
+                .map(column -> quoteIdentifier(table.columns().get(column).name()))
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

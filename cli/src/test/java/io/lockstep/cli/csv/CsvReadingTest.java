@@ -1,0 +1,89 @@
+package io.lockstep.cli.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.type.SqlType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvReadingTest {
+    private static final String HEADER = "id,name,unit_price,sold\n";
+    private static final Table TABLE = Table.of(
+            1,
+            "items",
+            List.of(
+                    TableColumn.of("id", SqlType.BIGINT, true),
+                    TableColumn.of("name", SqlType.TEXT, false),
+                    TableColumn.of("unit_price", SqlType.NUMERIC, false),
+                    TableColumn.of("sold", SqlType.DATE, false)),
+            List.of(0));
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                HEADER + "1,\"Zoë, J\",1234.5,2024-01-31\n",
+                "\ufeffID;Name ;Unit Price;SOLD;\r\n\r\n1;Zoë, J;1.234,5;31.01.2024;\r\n;;;;",
+                "Sales report\n\nsold\tunit_price\tname\tid\r1/31/2024\t1,234.5\tZoë, J\t1.0",
+                "sep=,\nid, name, unit_price, sold\n1, \"Zoë, J\", 1.2345E3, 2024/01/31"
+            })
+    void readsSpreadsheetVariantsAlike(String content) throws IOException {
+        assertThat(readRows(content)).containsExactly("[1, Zoë, J, 1234.5, 8796]");
+    }
+
+    @Test
+    void distinguishesNullFromEmptyText() throws IOException {
+        assertThat(readRows(HEADER + "1,,,\n2,\"\",\"\",\"\""))
+                .containsExactly("[1, null, null, null]", "[2, , null, null]");
+    }
+
+    @Test
+    void skipsUnknownColumnUnlessItMayBeMisspelled() throws IOException {
+        assertThat(readRows("remarks," + HEADER + "x,1,a,,")).containsExactly("[1, a, null, null]");
+        assertThatThrownBy(() -> readRows("id,nmae\n1,a")).hasMessageContainingAll("nmae", "--ignore-extra-columns");
+    }
+
+    @Test
+    void refusesAmbiguousValues() {
+        assertThatThrownBy(() -> readRows(HEADER + "1,a,\"1,234\",\n2,b,,01/02/2024\n1E+15,c,,"))
+                .hasMessageContainingAll("--decimal-mark", "--date-order", "rounded by a spreadsheet");
+    }
+
+    @Test
+    void reportsPhysicalLineAndColumn() {
+        assertThatThrownBy(() -> readRows(HEADER + "1,\"two\nlines\",,\n2,b,n/a,\n1,c,,\n3,d\n4,e,,,extra"))
+                .hasMessageContainingAll(
+                        "line 4, column \"unit_price\"",
+                        "line 5 repeats the key of line 2",
+                        "line 6 has 2 fields",
+                        "line 7: field 5");
+    }
+
+    private List<String> readRows(String content) throws IOException {
+        CsvFile file = CsvFile.inspect(
+                Files.writeString(directory.resolve("items.csv"), content),
+                UTF_8,
+                name -> ColumnMapping.findColumn(TABLE, name) >= 0);
+        ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
+        RowConverter converter = new RowConverter(file, mapping, new Spelling(null, null, false), ZoneOffset.UTC);
+        new FileValidator(file, mapping, converter).validate(() -> {});
+        try (Stream<CsvFile.Row> rows = file.readDataRows()) {
+            return rows.map(converter::convert).map(Arrays::toString).toList();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.lockstep.testing.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lockstep.testing.process.Commands;
+import io.lockstep.testing.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void restoresOneCutTakenUnderLoadIntoAnotherShardCount() throws Exception {
+        String oldToken;
+        try (TestCluster source = TestCluster.start("--shards", "4");
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            createSchema(source);
+            AtomicBoolean stopped = new AtomicBoolean();
+            Future<Integer> writer = executor.submit(() -> writeChain(source, stopped));
+            Commands.Result backup = run("backup", source);
+            stopped.set(true);
+            backup.requireSuccess();
+            assertThat(writer.get()).isGreaterThan(2);
+            oldToken = LatestRows.queryRow(source, "SHOW lockstep.token");
+        }
+        try (TestCluster target = TestCluster.start("--shards", "7")) {
+            assertCorruptionIsRefused(target);
+            run("restore", target).requireSuccess();
+            assertThat(LatestRows.queryRow(target, "SELECT count(*) = max(id), count(*) > 2 FROM links"))
+                    .isEqualTo("t|t");
+            assertThat(LatestRows.queryRow(target, "SELECT total FROM link_count"))
+                    .isEqualTo(LatestRows.queryRow(target, "SELECT count(*) FROM links"));
+            assertThat(LatestRows.queryRow(target, "SELECT body, added FROM memos"))
+                    .isEqualTo("tab\tand\\slash|5");
+            assertThat(LatestRows.queryRow(target, "INSERT INTO memos (body) VALUES ('new') RETURNING id > 1"))
+                    .isEqualTo("t");
+            assertThatThrownBy(() -> target.execute("INSERT INTO links VALUES (-1, -2)"))
+                    .hasMessageContaining("foreign key");
+            assertThatThrownBy(() -> target.execute("SET lockstep.token = '" + oldToken + "'"))
+                    .hasFieldOrPropertyWithValue("SQLState", "22023");
+            DriverManager.getConnection(
+                            "jdbc:postgresql://127.0.0.1:" + target.getSqlPort(0) + "/lockstep",
+                            "reader",
+                            "example-password")
+                    .close();
+            assertThat(run("restore", target).output()).contains("needs an empty cluster");
+        }
+    }
+
+    private static void createSchema(TestCluster cluster) throws SQLException {
+        cluster.execute(
+                "CREATE TABLE links (id bigint PRIMARY KEY, previous bigint REFERENCES links)",
+                "CREATE MATERIALIZED VIEW link_count AS SELECT count(*) AS total FROM links",
+                "CREATE TABLE notes (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, obsolete integer, body text)",
+                "INSERT INTO notes (body) VALUES ('tab\tand\\slash')",
+                "ALTER TABLE notes DROP COLUMN obsolete",
+                "ALTER TABLE notes ADD COLUMN added integer DEFAULT 5",
+                "ALTER TABLE notes RENAME TO memos",
+                "CREATE USER reader PASSWORD 'example-password'");
+    }
+
+    /** Inserts rows that each reference the one before, so that every cut holds a gapless prefix. */
+    private static int writeChain(TestCluster cluster, AtomicBoolean stopped) throws SQLException {
+        try (Connection connection = cluster.connect(1);
+                Statement statement = connection.createStatement()) {
+            int rowCount = 0;
+            for (; !stopped.get(); rowCount++) {
+                statement.execute("INSERT INTO links VALUES (%d, nullif(%d, 0))".formatted(rowCount + 1, rowCount));
+            }
+            return rowCount;
+        }
+    }
+
+    private void assertCorruptionIsRefused(TestCluster target) throws IOException {
+        Path dataFile = directory.resolve("rows-000001.gz");
+        byte[] content = Files.readAllBytes(dataFile);
+        Files.write(dataFile, Arrays.copyOf(content, content.length - 1));
+        assertThat(run("restore", target).output()).contains("does not match its checksum");
+        Files.write(dataFile, content);
+    }
+
+    private Commands.Result run(String command, TestCluster cluster) {
+        return Commands.runLockstep(command, "--url", cluster.getUrl(0), directory.toString());
+    }
+}

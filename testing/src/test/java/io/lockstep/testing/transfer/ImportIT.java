@@ -1,0 +1,65 @@
+package io.lockstep.testing.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.testing.process.Commands;
+import io.lockstep.testing.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportIT {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws IOException, SQLException {
+        cluster = TestCluster.start("--shards", "4");
+        cluster.execute(
+                "CREATE TABLE products (id bigint PRIMARY KEY, price numeric CHECK (price > 0))",
+                "CREATE TABLE orders (id bigint PRIMARY KEY, product bigint REFERENCES products, note text)",
+                "INSERT INTO products VALUES (1, 1)");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void writesNothingIfAnyRowIsInvalid() throws IOException, SQLException {
+        Commands.Result result = runImport(
+                "products", Files.writeString(directory.resolve("products.csv"), "id,price\n10,5\n11,five\n12,-1\n"));
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.output()).contains("line 3, column \"price\"", "line 4 violates check constraint");
+        assertThat(LatestRows.queryRow(cluster, "SELECT count(*) FROM products WHERE id = 10"))
+                .isEqualTo("0");
+    }
+
+    @Test
+    void resumesAfterFailureWithoutLosingOrRepeatingRows() throws IOException, SQLException {
+        String rows = IntStream.rangeClosed(1, 30_000)
+                .mapToObj(id -> id + "," + (id == 25_000 ? 2 : 1) + "," + "x".repeat(200))
+                .collect(Collectors.joining("\n"));
+        Path file = Files.writeString(directory.resolve("orders.csv"), "id,product,note\n" + rows);
+        assertThat(runImport("orders", file).output()).contains("violates foreign key constraint", "resume");
+        cluster.execute("INSERT INTO products VALUES (2, 1)");
+        assertThat(runImport("orders", file).requireSuccess()).contains("rows existed already");
+        assertThat(LatestRows.queryRow(cluster, "SELECT count(*), sum(product) FROM orders"))
+                .isEqualTo("30000|30001");
+        assertThat(Path.of(file + ".import-journal")).doesNotExist();
+    }
+
+    private static Commands.Result runImport(String table, Path file) {
+        return Commands.runLockstep("import", "--url", cluster.getUrl(0, 1, 2), table, file.toString());
+    }
+}
