@@ -93,3 +93,13 @@ SELECT * FROM w;
 DROP TABLE IF EXISTS missing, parent CASCADE;
 INSERT INTO child VALUES (99, 1, 'a');
 DROP TABLE child;
+
+BEGIN;
+CREATE TABLE migrated (id serial PRIMARY KEY, name text);
+INSERT INTO migrated (name) VALUES ('mug'), ('cup');
+ALTER TABLE migrated ADD code text;
+UPDATE migrated SET code = upper(name);
+ALTER TABLE migrated ALTER code SET NOT NULL;
+COMMIT;
+SELECT * FROM migrated ORDER BY id;
+DROP TABLE migrated;

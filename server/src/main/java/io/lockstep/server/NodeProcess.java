@@ -7,6 +7,7 @@ import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
 import io.lockstep.server.http.HttpService;
+import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.storage.RocksStateStoreFactory;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -38,6 +39,7 @@ public final class NodeProcess {
     public static void run(ProcessConfig config) throws IOException, InterruptedException {
         Path directory = config.dataDirectory().toAbsolutePath();
         try (var _ = new DataDirectory(directory, config.peers().nodeId())) {
+            Thread.ofPlatform().name("sql-warm-up").daemon().start(Analyzer::warmUp);
             PrometheusMeterRegistry metrics = createMetrics(directory);
             SystemRuntime runtime =
                     new SystemRuntime(config.peers(), config.loopCount(), new SystemDisk(directory), metrics);

@@ -66,6 +66,11 @@ public final class SystemViews {
             new Definition(parseColumns("sequence_name text, last_value int8"), SystemViews::listSequences),
             "lockstep.settings",
             defineLocal("name text, setting int4", SystemViews::listSettings),
+            "pg_catalog.pg_settings",
+            new Definition(
+                    parseColumns("name text, setting text"),
+                    session ->
+                            CompletableFuture.completedFuture(session.settings().listValues())),
             "lockstep.view_positions",
             defineRemote(
                     "view_name text, partition_id int4, node_id int4, cut int8, shard_id int4, applied_index int8, lag_ms int8, generation int8",

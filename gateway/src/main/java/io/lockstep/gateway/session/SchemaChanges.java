@@ -52,7 +52,12 @@ public final class SchemaChanges {
                             "cannot access a changed relation after DROP or TRUNCATE in the same transaction block")
                     .withHint("Commit the schema change first.");
         }
-        return publish().thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
+        // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
+        CompletableFuture<Void> earlierWrites =
+                session.settings().isPerKey() ? session.transaction().commitWritesEarly() : Futures.DONE;
+        return earlierWrites
+                .thenCompose(_ -> publish())
+                .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
     }
 
     /**

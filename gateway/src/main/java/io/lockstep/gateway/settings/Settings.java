@@ -7,6 +7,8 @@ import com.google.common.collect.ImmutableMap;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,13 @@ public final class Settings {
 
     public long idleInTransactionTimeoutNanos() {
         return idleInTransactionTimeoutNanos;
+    }
+
+    /** Returns a row of name and value for each parameter. */
+    public List<Object[]> listValues() {
+        return Arrays.stream(Setting.values())
+                .map(setting -> new Object[] {setting.parameterName(), get(setting)})
+                .toList();
     }
 
     public boolean isPerKey() {

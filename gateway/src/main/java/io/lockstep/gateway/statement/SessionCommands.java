@@ -13,7 +13,6 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -87,11 +86,8 @@ final class SessionCommands {
 
     static CompletableFuture<RowSource> show(Session session, String name, @Nullable Command previousCommand) {
         if (name.equals(ALL)) {
-            return CompletableFuture.completedFuture(RowSource.of(Arrays.stream(Setting.values())
-                    .map(setting -> new Object[] {
-                        setting.parameterName(), session.settings().get(setting)
-                    })
-                    .toList()));
+            return CompletableFuture.completedFuture(
+                    RowSource.of(session.settings().listValues()));
         }
         CompletableFuture<String> text = name.equals("lockstep.route")
                 ? CompletableFuture.completedFuture(

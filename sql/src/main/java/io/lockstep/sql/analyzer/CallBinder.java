@@ -3,13 +3,16 @@ package io.lockstep.sql.analyzer;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.expression.ResolvedAggregate;
 import io.lockstep.sql.function.AggregateFunction;
+import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.syntax.SortItem;
 import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -41,10 +44,12 @@ final class CallBinder {
         }
         DerivedColumns columns = getDerivedColumns(SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
         Expression element = columns.add(new DerivedColumns.Element(result, false));
-        return SetReturningFunctions.isExpandArray(call.name())
-                ? analysis.getFactory()
-                        .createArray(List.of(element, columns.add(new DerivedColumns.Element(result, true))))
-                : element;
+        if (!SetReturningFunctions.isExpandArray(call.name())) {
+            return element;
+        }
+        ExpressionFactory factory = analysis.getFactory();
+        Expression position = columns.add(new DerivedColumns.Element(result, true));
+        return factory.createArray(List.of(element, factory.coerce(position, SqlType.INTEGER, CastContext.EXPLICIT)));
     }
 
     /** Returns the value of a scalar function, or all rows of a set-returning function as an array. */

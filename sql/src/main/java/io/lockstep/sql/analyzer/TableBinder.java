@@ -182,9 +182,14 @@ final class TableBinder {
                 || !Expressions.getReferencedColumns(value).isEmpty()) {
             throw SqlException.unsupported("a subquery or column reference in a DEFAULT expression");
         }
+        // As in PostgreSQL, the column's length or scale applies when the default is used.
+        Expression unconstrained = WriteTarget.coerceToColumn(
+                analysis, value, column.withType(column.type().withoutTypmod()));
+        Expression assigned =
+                column.type().typmod() < 0 ? unconstrained : new Expression.Cast(unconstrained, column.type(), false);
         // A sequence is stored by id, so that the default survives its renaming and prevents its removal.
         return Expressions.rewrite(
-                WriteTarget.coerceToColumn(analysis, value, column),
+                assigned,
                 node -> node instanceof Expression.Cast cast
                                 && cast.type().is(TypeKind.REGCLASS)
                                 && cast.operand() instanceof Expression.Literal(String name, SqlType _)

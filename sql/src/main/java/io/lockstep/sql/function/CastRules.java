@@ -69,7 +69,7 @@ public final class CastRules {
             return CastContext.ASSIGNMENT;
         }
         if (source.category() == 'S') {
-            return CastContext.EXPLICIT;
+            return target.is(TypeKind.REGCLASS) ? CastContext.IMPLICIT : CastContext.EXPLICIT;
         }
         if (source.category() == 'A' || target.category() == 'A') {
             return source.category() == 'A' && target.isArray()

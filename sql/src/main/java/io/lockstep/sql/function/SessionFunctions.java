@@ -23,6 +23,7 @@ final class SessionFunctions {
             pg_table_is_visible pg_type_is_visible pg_function_is_visible pg_is_other_temp_schema(oid): bool
             pg_my_temp_schema(): oid
             pg_relation_is_publishable(regclass): bool
+            oidvectortypes(oidvector): text
             pg_get_expr(text, oid): text
             pg_get_expr(text, oid, bool): text
             pg_get_indexdef pg_get_constraintdef pg_get_viewdef pg_get_triggerdef pg_get_ruledef(oid): text

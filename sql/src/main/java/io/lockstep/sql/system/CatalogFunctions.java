@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the session functions that need only the catalog, and the casts of the {@code reg*} types. */
@@ -65,6 +66,10 @@ final class CatalogFunctions {
                         findRelation(catalog, arguments[0]) instanceof View view ? view.sql() + ";" : null);
         functions.put("pg_get_indexdef", CatalogFunctions::getIndexDefinition);
         functions.put("pg_get_constraintdef", CatalogFunctions::getConstraintDefinition);
+        functions.put(
+                "oidvectortypes",
+                (_, arguments) -> ((List<?>) arguments[0])
+                        .stream().map(oid -> formatType((Long) oid, -1)).collect(Collectors.joining(", ")));
         functions.put("pg_get_serial_sequence", CatalogFunctions::getSerialSequence);
         functions.put(
                 "format_type",
@@ -140,7 +145,7 @@ final class CatalogFunctions {
                 .map(relation -> (long) relation.id());
     }
 
-    private static String getRelationName(Catalog catalog, Long oid) {
+    static String getRelationName(Catalog catalog, Long oid) {
         CatalogObject relation = findRelation(catalog, oid);
         return relation != null
                 ? Identifiers.quote(relation.name())

@@ -8,9 +8,13 @@ import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.ExpressionPrinter;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +33,18 @@ final class Definitions {
                     .name();
             return "nextval('" + Identifiers.quote(sequenceName).replace("'", "''") + "'::regclass)";
         }
-        return column.defaultValue() == null ? null : createPrinter(table).print(column.defaultValue());
+        return column.defaultValue() == null
+                ? null
+                : createPrinter(table)
+                        .print(Expressions.rewrite(column.defaultValue(), node -> restoreSpelling(catalog, node)));
+    }
+
+    /** Undoes what binding a default added: assignment casts, and ids in place of relation names. */
+    private static Expression restoreSpelling(Catalog catalog, Expression node) {
+        if (node instanceof Expression.Literal(Long oid, SqlType type) && type.is(TypeKind.REGCLASS)) {
+            return new Expression.Literal(CatalogFunctions.getRelationName(catalog, oid), type);
+        }
+        return node instanceof Expression.Cast cast && !cast.isExplicit() ? cast.operand() : node;
     }
 
     static String printIndex(Catalog catalog, Index index) {

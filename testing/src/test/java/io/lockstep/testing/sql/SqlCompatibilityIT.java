@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.assertj.core.api.SoftAssertions;
@@ -57,29 +56,14 @@ final class SqlCompatibilityIT {
 
     private static String describeOutcome(Connection connection, String sql) {
         try (Statement statement = connection.createStatement()) {
-            return statement.execute(sql)
-                    ? describeRows(statement.getResultSet())
-                    : statement.getUpdateCount() + " rows";
+            if (statement.execute(sql)) {
+                ResultSet rows = statement.getResultSet();
+                return ResultText.formatColumns(rows.getMetaData()) + ResultText.formatRows(rows);
+            }
+            // Only PostgreSQL reports the row count of a new view.
+            return sql.contains("CREATE MATERIALIZED VIEW") ? "created" : statement.getUpdateCount() + " rows";
         } catch (SQLException e) {
             return "SQLSTATE " + e.getSQLState();
         }
-    }
-
-    private static String describeRows(ResultSet rows) throws SQLException {
-        ResultSetMetaData columns = rows.getMetaData();
-        StringBuilder text = new StringBuilder();
-        for (int i = 1; i <= columns.getColumnCount(); i++) {
-            text.append(columns.getColumnLabel(i))
-                    .append(' ')
-                    .append(columns.getColumnTypeName(i))
-                    .append('|');
-        }
-        while (rows.next()) {
-            text.append('\n');
-            for (int i = 1; i <= columns.getColumnCount(); i++) {
-                text.append(rows.getString(i)).append('|');
-            }
-        }
-        return text.toString();
     }
 }
