@@ -138,11 +138,16 @@ public final class BackendMessages {
                 continue;
             }
             SqlType type = fields.get(i).type();
-            byte[] bytes = formats.isBinary(i)
-                    ? BinaryFormat.encode(row[i], type)
-                    : TextFormat.format(row[i], type, timeZone).getBytes(UTF_8);
-            out.writeInt(bytes.length);
-            out.writeBytes(bytes);
+            int start = out.size() + Integer.BYTES;
+            out.writeInt(0);
+            if (formats.isBinary(i)) {
+                BinaryFormat.write(out, row[i], type);
+            } else if (type.isInteger()) {
+                out.setSize(AsciiWriter.writeLong(out.reserve(AsciiWriter.MAX_LENGTH), start, (long) row[i]));
+            } else {
+                out.writeBytes(TextFormat.format(row[i], type, timeZone).getBytes(UTF_8));
+            }
+            out.setInt(start - Integer.BYTES, out.size() - start);
         }
     }
 

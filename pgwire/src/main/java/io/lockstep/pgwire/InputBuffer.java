@@ -4,6 +4,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.netty.buffer.ByteBuf;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the bytes of one connection into frontend messages. */
@@ -65,6 +66,22 @@ final class InputBuffer {
         body.wrap(array, position + typeBytes + Integer.BYTES, length - Integer.BYTES);
         position += typeBytes + length;
         return type;
+    }
+
+    /** Points {@code body} at each complete message in turn, without consuming any, until {@code visitor} rejects a type. */
+    void peekMessages(MessageReader body, IntPredicate visitor) {
+        int offset = position;
+        while (buffer != null && buffer.size() - offset > Integer.BYTES) {
+            int length = MessageReader.getInt(buffer.array(), offset + 1);
+            if (length < Integer.BYTES || length >= buffer.size() - offset) {
+                return;
+            }
+            body.wrap(buffer.array(), offset + 1 + Integer.BYTES, length - Integer.BYTES);
+            if (!visitor.test(buffer.array()[offset])) {
+                return;
+            }
+            offset += 1 + length;
+        }
     }
 
     void releaseIfEmpty() {

@@ -12,6 +12,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +71,21 @@ public final class PgConnection implements ConnectionHandler {
     public void resume() {
         isSuspended = false;
         dispatchAndFlush();
+    }
+
+    /** Shows {@code visitor} the Bind messages that have arrived, as long as only executions lie between them. */
+    public void peekBinds(Predicate<BindMessage> visitor) {
+        MessageReader reader = new MessageReader();
+        BindMessage message = new BindMessage(reader);
+        try {
+            input.peekMessages(
+                    reader,
+                    type -> type == 'B'
+                            ? visitor.test(message.readHeader())
+                            : type == 'D' || type == 'E' || type == 'S');
+        } catch (SqlException _) {
+            // The message fails again, and is reported, when it is dispatched.
+        }
     }
 
     /** Sends all output, and runs {@code listener} once the client can take more, which may be at once. */

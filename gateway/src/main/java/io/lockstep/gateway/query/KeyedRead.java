@@ -1,74 +1,138 @@
 package io.lockstep.gateway.query;
 
+import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.executor.RowSource;
-import io.lockstep.sql.executor.ScanProvider;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows under one shard key value from the shard's leader, linearizably. */
+/**
+ * A query in which every scan names one shard key value. If the values are equal, one request reads all scans from the
+ * shard's leader, atomically and linearizably, and the gateway computes the rest of the plan from their results.
+ */
 final class KeyedRead {
     private static final Object[] NO_ROW = {};
+    private static final String RESULT_PREFIX = "shard result ";
 
-    private final Catalog catalog;
-    private final Evaluator shardKey;
-    private @Nullable ScanQuery cachedQuery;
-    private @Nullable ShardPlan cachedPlan;
+    private final List<Evaluator> shardKeys = new ArrayList<>();
+    private final Set<Expression> distinctKeyExpressions = new HashSet<>();
+    private final List<ShardPlan> scans = new ArrayList<>();
+    private final Plan remainder;
 
-    KeyedRead(Catalog catalog, Expression shardKey) {
-        this.catalog = catalog;
-        this.shardKey = ExpressionCompiler.compile(shardKey);
+    KeyedRead(Catalog catalog, Plan plan) {
+        remainder = replaceScanQueries(plan, query -> {
+            Expression shardKey = query.scan() instanceof Plan.TableScan scan
+                    ? query.getAccessPath(scan.table().getPrimaryKeyOrder()).getPartitionKey()
+                    : null;
+            if (shardKey == null) {
+                return null;
+            }
+            shardKeys.add(ExpressionCompiler.compile(shardKey));
+            distinctKeyExpressions.add(shardKey);
+            scans.add(ShardPlan.ofQuery(catalog, query));
+            List<ResultColumn> columns = query.outputs().stream()
+                    .map(output -> ResultColumn.of("", output.type()))
+                    .toList();
+            return new Plan.SystemScan(RESULT_PREFIX + (scans.size() - 1), Plans.getOrdinals(columns.size()), columns);
+        });
     }
 
-    CompletableFuture<List<Object[]>> readRows(StatementContext context, ScanQuery query) {
-        Object keyValue = shardKey.evaluate(NO_ROW, context);
-        if (keyValue == null) {
-            return CompletableFuture.completedFuture(List.of());
+    /**
+     * Replaces each largest subtree that reads one relation, unless {@code replacer} returns null. Correlated
+     * subqueries are left alone, since their keys vary by row.
+     */
+    static Plan replaceScanQueries(Plan node, Function<ScanQuery, @Nullable Plan> replacer) {
+        ScanQuery query = ScanQuery.match(node);
+        if (query != null) {
+            return Objects.requireNonNullElse(replacer.apply(query), node);
         }
-        if (cachedPlan == null || !query.equals(cachedQuery)) {
-            cachedQuery = query;
-            cachedPlan = ShardPlan.ofQuery(catalog, query);
+        return Plans.mapExpressions(
+                Plans.mapInputs(node, input -> replaceScanQueries(input, replacer)),
+                root -> Expressions.rewrite(
+                        root,
+                        expression -> expression instanceof Expression.Subquery subquery
+                                        && subquery.arguments().isEmpty()
+                                ? new Expression.Subquery(
+                                        subquery.kind(),
+                                        replaceScanQueries(subquery.plan(), replacer),
+                                        List.of(),
+                                        subquery.type())
+                                : expression));
+    }
+
+    int scanCount() {
+        return scans.size();
+    }
+
+    /** Returns whether the values are equal for all parameters. */
+    boolean hasOneKeyExpression() {
+        return distinctKeyExpressions.size() == 1;
+    }
+
+    /** Starts the query, or returns null if its scans name different values. */
+    @Nullable
+    CompletableFuture<RowSource> tryOpen(StatementContext context) {
+        ByteKey key = evaluateKey(0, context);
+        for (int i = 1; i < shardKeys.size(); i++) {
+            if (!evaluateKey(i, context).equals(key)) {
+                return null;
+            }
         }
-        ShardStatement statement = new ShardStatement(cachedPlan, context.parameters());
-        ByteKey key = new ByteKey(KeyCodec.encodeValue(keyValue));
-        Session session = context.session();
+        List<ShardStatement> statements =
+                Lists.transform(scans, scan -> new ShardStatement(scan, context.parameters()));
+        return readScans(context.session(), key, statements).thenApply(results -> {
+            if (remainder instanceof Plan.SystemScan) {
+                return RowSource.of(results.getFirst().decodeRows());
+            }
+            return ClusterScans.execute(remainder, context, query -> {
+                String name = query.scan().name();
+                return name.startsWith(RESULT_PREFIX)
+                        ? RowSource.of(results.get(Integer.parseInt(name.substring(RESULT_PREFIX.length())))
+                                .decodeRows())
+                        : RowSources.fromFuture(SystemViews.fetchRows(context.session(), name));
+            });
+        });
+    }
+
+    private ByteKey evaluateKey(int scanIndex, StatementContext context) {
+        return new ByteKey(KeyCodec.encodeValue(shardKeys.get(scanIndex).evaluate(NO_ROW, context)));
+    }
+
+    private static CompletableFuture<List<StatementResult>> readScans(
+            Session session, ByteKey key, List<ShardStatement> statements) {
         Transaction transaction = session.transaction();
         if (transaction.locksReads() || transaction.getLockedKeys().contains(key)) {
-            ShardCall call = ShardCall.ofQuery(statement);
-            transaction.enqueue(key, call);
-            return transaction.flush().thenApply(_ -> call.getResult().decodeRows());
+            List<ShardCall> calls = statements.stream().map(ShardCall::ofQuery).toList();
+            calls.forEach(call -> transaction.enqueue(key, call));
+            return transaction.flush().thenApply(_ -> Lists.transform(calls, ShardCall::getResult));
         }
         transaction.recordReadWithoutLock();
         return session.callShard(callback -> session.lane()
                         .shards()
-                        .read(key.bytes(), List.of(statement), session.createStatementOptions(), callback))
-                .thenApply(result -> result.statements().getFirst().decodeRows());
-    }
-
-    ScanProvider asScanProvider(StatementContext context) {
-        return new ScanProvider() {
-            @Override
-            public RowSource openScan(ScanQuery query) {
-                throw new IllegalStateException(
-                        "openQuery answers every query of " + query.scan().name());
-            }
-
-            @Override
-            public RowSource openQuery(ScanQuery query) {
-                return RowSources.fromFuture(readRows(context, query));
-            }
-        };
+                        .read(key.bytes(), List.copyOf(statements), session.createStatementOptions(), callback))
+                .thenApply(ShardResult::statements);
     }
 }

@@ -12,6 +12,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
+import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
@@ -44,6 +45,7 @@ public final class PageRead {
     private final Map<FormatCodes, PreparedRead> preparedReads = new HashMap<>();
     private long metadataVersion = -1;
     private @Nullable IndexAccess access;
+    private boolean isForwarded;
 
     private PageRead(ScanQuery query, long catalogVersion) {
         this.query = query;
@@ -61,12 +63,9 @@ public final class PageRead {
     }
 
     /** Writes the rows and CommandComplete. Returns null, having done nothing, if the general path must run. */
-    public @Nullable CompletableFuture<Void> tryExecute(Session session, Object[] parameters, FormatCodes formats) {
-        ClusterMetadata metadata = session.lane().cluster().metadata();
-        if (metadata.version() != metadataVersion) {
-            resolveIndex(metadata);
-        }
-        IndexAccess index = access;
+    public @Nullable CompletableFuture<Void> tryExecute(
+            Session session, Object[] parameters, FormatCodes formats, @Nullable ReadAhead readAhead) {
+        IndexAccess index = getAccess(session);
         if (index == null) {
             return null;
         }
@@ -83,29 +82,49 @@ public final class PageRead {
             });
         }
         CompletableFuture<Void> coverage = session.token().awaitCoverage(isLatest);
+        CompletableFuture<Page> earlyPage = readAhead != null && !isLatest && Futures.hasSucceeded(coverage)
+                ? readAhead.takePage(this, parameters, formats)
+                : null;
+        if (earlyPage != null) {
+            return session.cancellation()
+                    .<Void>start(done -> {
+                        Futures.addCallback(earlyPage, _ -> done.complete(null));
+                        return Cancellable.NONE;
+                    })
+                    .thenCompose(_ -> Futures.hasSucceeded(earlyPage)
+                            ? new Pager(session, read, null).run(earlyPage.resultNow())
+                            : readRange(session, index, read, parameters, null));
+        }
         return Futures.hasSucceeded(coverage)
                 ? readRange(session, index, read, parameters, null)
                 : coverage.thenCompose(_ -> readRange(session, index, read, parameters, null));
     }
 
+    /** Returns whether some partitions of the index are only on other nodes. */
+    public boolean isForwarded() {
+        return isForwarded;
+    }
+
+    /** Starts reading the first page at exactly {@code cut}, or returns null if this execution has no such page. */
+    @Nullable
+    Cancellable readAtCut(Session session, Object[] parameters, FormatCodes formats, long cut, ReadCallback callback) {
+        IndexAccess index = getAccess(session);
+        ReadRequest request = index == null ? null : createRequest(session, index, parameters, cut, true);
+        return index == null || request == null
+                ? null
+                : prepareRead(session, index, formats)
+                        .read(request, session.settings().waitTimeoutNanos(), callback);
+    }
+
     private static CompletableFuture<Void> readRange(
             Session session, IndexAccess index, PreparedRead read, Object[] parameters, @Nullable Snapshot snapshot) {
-        StatementContext context = new StatementContext(session, parameters);
-        long limit = index.evaluateLimit(context);
-        long offset = index.evaluateOffset(context);
-        List<KeyRange> ranges = index.evaluateRanges(context);
-        if (ranges.isEmpty()) {
-            return complete(session, 0);
-        }
-        KeyRange range = ranges.getFirst();
-        int partition = index.partitionCount() == 1
-                ? 0
-                : KeyCodec.partitionOfValue(range.partitionKey(), index.partitionCount());
         long cut = snapshot != null
                 ? snapshot.cut().number()
                 : Math.max(session.token().minimumCut(), index.dataflow().activeFromCut());
-        ReadRequest request = new ReadRequest(
-                partition, range.start(), range.end(), index.path().isBackward(), offset, limit, cut, snapshot != null);
+        ReadRequest request = createRequest(session, index, parameters, cut, snapshot != null);
+        if (request == null) {
+            return complete(session, 0);
+        }
         Page page = read.tryRead(request, session.output());
         if (page != null && page.next() == null) {
             session.token().addReadCut(page.cut());
@@ -114,12 +133,38 @@ public final class PageRead {
         return new Pager(session, read, request).run(page);
     }
 
-    private static CompletableFuture<Void> complete(Session session, long rowCount) {
+    static CompletableFuture<Void> complete(Session session, long rowCount) {
         BackendMessages.writeCommandComplete(session.output(), "SELECT", rowCount);
         return Futures.DONE;
     }
 
-    private void resolveIndex(ClusterMetadata metadata) {
+    /** Returns null if the parameters select no key range. */
+    private static @Nullable ReadRequest createRequest(
+            Session session, IndexAccess index, Object[] parameters, long cut, boolean isExactCut) {
+        StatementContext context = new StatementContext(session, parameters);
+        long limit = index.evaluateLimit(context);
+        long offset = index.evaluateOffset(context);
+        List<KeyRange> ranges = index.evaluateRanges(context);
+        if (ranges.isEmpty()) {
+            return null;
+        }
+        KeyRange range = ranges.getFirst();
+        int partition = index.partitionCount() == 1
+                ? 0
+                : KeyCodec.partitionOfValue(range.partitionKey(), index.partitionCount());
+        return new ReadRequest(
+                partition, range.start(), range.end(), index.path().isBackward(), offset, limit, cut, isExactCut);
+    }
+
+    private @Nullable IndexAccess getAccess(Session session) {
+        ClusterMetadata metadata = session.lane().cluster().metadata();
+        if (metadata.version() != metadataVersion) {
+            resolveIndex(metadata, session.lane().runtime().nodeId());
+        }
+        return access;
+    }
+
+    private void resolveIndex(ClusterMetadata metadata, int nodeId) {
         metadataVersion = metadata.version();
         IndexAccess best = metadata.catalog().version() == catalogVersion
                 ? IndexAccess.choose(metadata, query, IndexAccess.CURRENT_CUT)
@@ -130,6 +175,8 @@ public final class PageRead {
             preparedReads.clear();
         }
         access = best != null && isSingleRange(best) ? best : null;
+        isForwarded = access != null
+                && !access.dataflow().viewNodeIds().stream().allMatch(nodeIds -> nodeIds.contains(nodeId));
     }
 
     private static boolean isSingleRange(IndexAccess index) {
@@ -156,55 +203,5 @@ public final class PageRead {
             preparedReads.put(formats, read);
         }
         return read;
-    }
-
-    /** Continues a read that has to wait, go to another node, or return more than one page. */
-    private static final class Pager {
-        private final Session session;
-        private final PreparedRead read;
-        private @Nullable ReadRequest nextRequest;
-        private @Nullable Cancellable pin;
-        private long rowCount;
-
-        Pager(Session session, PreparedRead read, ReadRequest request) {
-            this.session = session;
-            this.read = read;
-            this.nextRequest = request;
-        }
-
-        CompletableFuture<Void> run(@Nullable Page firstPage) {
-            if (firstPage != null) {
-                addPage(firstPage);
-            }
-            return Futures.repeatWhile(
-                            () -> nextRequest != null,
-                            () -> session.drainOutputIfFull().thenCompose(_ -> readPage()))
-                    .whenComplete((_, _) -> {
-                        if (pin != null) {
-                            pin.cancel();
-                        }
-                    })
-                    .thenCompose(_ -> complete(session, rowCount));
-        }
-
-        private CompletableFuture<Void> readPage() {
-            return session.cancellation()
-                    .<Page>start(page -> read.read(
-                            requireNonNull(nextRequest),
-                            session.settings().waitTimeoutNanos(),
-                            new PageCallback(page::complete, Futures.failing(page))))
-                    .thenAccept(this::addPage);
-        }
-
-        private void addPage(Page page) {
-            session.output().writeBytes(page.rows());
-            session.token().addReadCut(page.cut());
-            rowCount += page.rowCount();
-            session.recordProgress();
-            nextRequest = page.next();
-            if (nextRequest != null && pin == null) {
-                pin = session.lane().views().pinCut(page.cut());
-            }
-        }
     }
 }

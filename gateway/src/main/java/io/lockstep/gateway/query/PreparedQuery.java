@@ -58,15 +58,17 @@ public final class PreparedQuery {
                 .filter(scan -> !(scan instanceof Plan.SystemScan))
                 .toList();
         wholeQuery = ScanQuery.match(plan);
-        collectKeyedPaths(plan);
+        var _ = KeyedRead.replaceScanQueries(plan, query -> {
+            addKeyedPath(query);
+            return null;
+        });
         boolean scansOnce = storedScans.size() == 1
                 && !containsExpression(
                         plan,
                         node -> node instanceof Expression.Subquery subquery
                                 && !subquery.arguments().isEmpty());
-        Expression shardKey =
-                scansOnce && !keyedPaths.isEmpty() ? keyedPaths.getFirst().getPartitionKey() : null;
-        keyedRead = shardKey == null ? null : new KeyedRead(catalog, shardKey);
+        KeyedRead candidate = keyedPaths.isEmpty() ? null : new KeyedRead(catalog, plan);
+        keyedRead = candidate != null && candidate.scanCount() == storedScans.size() ? candidate : null;
         needsSnapshot = !scansOnce || storedScans.getFirst() instanceof Plan.TableScan;
         hasSideEffects =
                 containsExpression(plan, node -> Expressions.usesSession(node) && Expressions.isVolatile(node));
@@ -83,7 +85,9 @@ public final class PreparedQuery {
 
     /** Returns whether the leader of one shard answers the query. */
     public boolean isKeyedRead(Session session) {
-        return keyedRead != null && !session.transaction().holdsOneCut();
+        return keyedRead != null
+                && keyedRead.hasOneKeyExpression()
+                && !session.transaction().holdsOneCut();
     }
 
     /** Starts an execution. It fails with {@link ShardResult#STALE_PLAN} if the statement must be planned again. */
@@ -108,21 +112,11 @@ public final class PreparedQuery {
         if (storedScans.isEmpty()) {
             return CompletableFuture.completedFuture(execute(context, null, Map.of()));
         }
-        if (keyedRead != null && isKeyedRead(session)) {
-            return wholeQuery != null
-                    ? keyedRead.readRows(context, wholeQuery).thenApply(RowSource::of)
-                    : CompletableFuture.completedFuture(
-                            ClusterScans.execute(plan, context, keyedRead.asScanProvider(context)));
-        }
         Transaction transaction = session.transaction();
-        if (transaction.locksReads() && keyedPaths.size() == storedScans.size()) {
-            evaluateShardKeys(context).forEach(key -> transaction.enqueue(key, null));
-            return readLockedRows(session)
-                    .thenApply(rows -> ClusterScans.execute(
-                            plan,
-                            context,
-                            query -> RowSource.of(rows.getOrDefault(
-                                    ((Plan.TableScan) query.scan()).table().id(), List.of()))));
+        CompletableFuture<RowSource> keyedRows =
+                keyedRead == null || transaction.holdsOneCut() ? null : keyedRead.tryOpen(context);
+        if (keyedRows != null) {
+            return keyedRows;
         }
         transaction.recordReadWithoutLock();
         boolean isLatest = requiresLatest || session.settings().readsLatest();
@@ -205,18 +199,8 @@ public final class PreparedQuery {
         return calls;
     }
 
-    private void collectKeyedPaths(Plan node) {
-        ScanQuery query = ScanQuery.match(node);
-        if (query == null) {
-            Plans.getInputs(node).forEach(this::collectKeyedPaths);
-            Plans.getExpressions(node)
-                    .forEach(root -> Expressions.forEachNode(root, expression -> {
-                        if (expression instanceof Expression.Subquery subquery
-                                && subquery.arguments().isEmpty()) {
-                            collectKeyedPaths(subquery.plan());
-                        }
-                    }));
-        } else if (query.scan() instanceof Plan.TableScan scan) {
+    private void addKeyedPath(ScanQuery query) {
+        if (query.scan() instanceof Plan.TableScan scan) {
             AccessPath path = query.getAccessPath(scan.table().getPrimaryKeyOrder());
             if (!path.prefix().isEmpty()) {
                 keyedPaths.add(path);

@@ -2,6 +2,7 @@ package io.lockstep.gateway.statement;
 
 import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.PageRead;
+import io.lockstep.gateway.query.ReadAhead;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.GatewayMetrics;
@@ -34,6 +35,7 @@ public final class StatementExecutor {
     private final StatementRegistry registry;
     private final DeferredReplies replies;
     private @Nullable Command previousCommand;
+    private @Nullable ReadAhead readAhead;
 
     public StatementExecutor(Session session, StatementRegistry registry) {
         this.session = session;
@@ -169,8 +171,16 @@ public final class StatementExecutor {
                 session.lane().resources().metrics().reads();
         long startNanos = meter.start(loop);
         PageRead pageRead = rowLimit == RowCursor.ALL_ROWS ? statement.pageRead() : null;
-        CompletableFuture<Void> outcome =
-                pageRead == null ? null : pageRead.tryExecute(session, portal.parameters(), portal.formats());
+        CompletableFuture<Void> outcome = pageRead == null
+                ? null
+                : pageRead.tryExecute(session, portal.parameters(), portal.formats(), readAhead);
+        if (outcome != null
+                && !outcome.isDone()
+                && pageRead != null
+                && pageRead.isForwarded()
+                && (readAhead == null || !readAhead.isInUse())) {
+            outcome = outcome.thenRun(this::startReadAhead);
+        }
         if (outcome == null) {
             outcome = sendResult(
                     portal, statement.bound().tag(), rowLimit, Cursors.openQuery(session, statement, portal));
@@ -180,6 +190,26 @@ public final class StatementExecutor {
         }
         meter.finish(loop, startNanos);
         return outcome;
+    }
+
+    /** Starts the pipelined page reads that follow a forwarded one, at the cut that it has just returned. */
+    private void startReadAhead() {
+        if (transaction.isInBlock() || session.settings().readsLatest()) {
+            return;
+        }
+        ReadAhead reads = new ReadAhead(session);
+        session.connection().peekBinds(message -> {
+            PreparedStatement next = registry.getStatement(message.statementName());
+            PageRead pageRead =
+                    next.recompile(session, transaction.getCatalog()).pageRead();
+            return pageRead != null
+                    && reads.startRead(
+                            pageRead,
+                            message.readParameters(
+                                    next.parameterTypes(), session.settings().timeZone()),
+                            message.readResultFormats(next.columns().size()));
+        });
+        readAhead = reads;
     }
 
     private CompletableFuture<Void> finishWrite(Portal portal, String tag, WriteOutcome outcome, long rowLimit) {

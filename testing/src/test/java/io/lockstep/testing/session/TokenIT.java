@@ -3,12 +3,16 @@ package io.lockstep.testing.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.lockstep.gateway.token.Token;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.DriverManager;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TokenIT extends TwoSessionFixture {
@@ -97,5 +101,48 @@ class TokenIT extends TwoSessionFixture {
                 .isEqualTo("32");
         assertThat(first.query("SELECT view_name FROM lockstep.view_builds WHERE state = 'active' ORDER BY 1"))
                 .isEqualTo("balances;history");
+    }
+
+    @Test
+    void pipelinedForwardedReadsAreOrderedAndNeverGoBackward() throws Exception {
+        first.execute(
+                bind("INSERT INTO entries SELECT @, n FROM generate_series(0, 15) n"),
+                "CREATE INDEX history_by_id ON history (id, account)");
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            try (WireClient reader = new WireClient(cluster.getUrl(nodeId));
+                    WireClient writer = new WireClient(cluster.getUrl(0))) {
+                long finalBalance =
+                        Long.parseLong(first.query(bind("SELECT balance + 100 FROM accounts WHERE id = @")));
+                IntStream.range(0, 100)
+                        .forEach(_ ->
+                                writer.addMessage('Q', bind("UPDATE accounts SET balance = balance + 1 WHERE id = @")));
+                writer.flush();
+                IntStream.range(0, 16)
+                        .forEach(id -> reader.addParse(
+                                "s" + id, bind("SELECT id, balance FROM history WHERE account = @ AND id = " + id)));
+                for (long balance = 0; balance < finalBalance; ) {
+                    balance = checkPipelinedReads(reader, balance);
+                }
+            }
+        }
+        first.execute("DROP INDEX history_by_id");
+    }
+
+    private static long checkPipelinedReads(WireClient reader, long previousBalance) throws IOException {
+        for (int id = 0; id < 16; id++) {
+            reader.addBind("", "s" + id, true);
+            reader.addMessage('E', "", 0);
+            reader.addMessage('S');
+        }
+        long balance = previousBalance;
+        for (int id = 0; id < 16; id++) {
+            String dataRow =
+                    Iterables.getOnlyElement(Iterables.filter(reader.readUntilReady(), reply -> reply.startsWith("D")));
+            ByteBuffer row = ByteBuffer.wrap(HexFormat.of().parseHex(dataRow.substring(1)));
+            assertThat(row.getInt(6)).isEqualTo(id);
+            assertThat(row.getLong(14)).isGreaterThanOrEqualTo(balance);
+            balance = row.getLong(14);
+        }
+        return balance;
     }
 }

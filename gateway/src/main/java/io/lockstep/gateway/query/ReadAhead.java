@@ -1,0 +1,77 @@
+package io.lockstep.gateway.query;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.runtime.Cancellable;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Page reads that were started before their turn, because the client has already pipelined them and each would
+ * otherwise cost a round trip to another node. They all read at the session's current cut, so using their results one
+ * after another never moves the session backward.
+ */
+public final class ReadAhead {
+    private static final int MAX_READ_COUNT = 32;
+    /** A client may bind a statement without executing it. Its result must not answer a much later request. */
+    private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(200);
+
+    private record PendingRead(
+            PageRead statement,
+            Object[] parameters,
+            FormatCodes formats,
+            CompletableFuture<Page> page,
+            Cancellable request) {}
+
+    private final Session session;
+    private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
+    private final long cut;
+    private final long startNanos;
+    private boolean isInUse;
+
+    public ReadAhead(Session session) {
+        this.session = session;
+        this.cut = session.token().minimumCut();
+        this.startNanos = session.lane().loop().nowNanos();
+    }
+
+    /** Starts a read, and returns false if it and those after it have to wait for their turn. */
+    public boolean startRead(PageRead statement, Object[] parameters, FormatCodes formats) {
+        CompletableFuture<Page> page = new CompletableFuture<>();
+        Cancellable request = statement.readAtCut(
+                session, parameters, formats, cut, new PageCallback(page::complete, Futures.failing(page)));
+        return request != null
+                && reads.add(new PendingRead(statement, parameters, formats, page, request))
+                && reads.size() < MAX_READ_COUNT;
+    }
+
+    /** Returns whether the last execution took its page from here, and so says nothing about newer cuts. */
+    public boolean isInUse() {
+        return isInUse;
+    }
+
+    /** Returns the pending page for this execution, or else discards all reads and returns null. */
+    @Nullable
+    CompletableFuture<Page> takePage(PageRead statement, Object[] parameters, FormatCodes formats) {
+        PendingRead next = reads.peekFirst();
+        if (next != null
+                && next.statement.equals(statement)
+                && next.formats.equals(formats)
+                && Arrays.deepEquals(next.parameters, parameters)
+                && session.token().minimumCut() <= cut
+                && session.lane().loop().nowNanos() - startNanos < MAX_AGE_NANOS) {
+            isInUse = true;
+            return reads.removeFirst().page;
+        }
+        isInUse = false;
+        reads.forEach(read -> read.request.cancel());
+        reads.clear();
+        return null;
+    }
+}
