@@ -1,5 +1,7 @@
 package io.lockstep.controller;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.controller.feed.ClusterMember;
 import io.lockstep.controller.feed.FeedMessage;
@@ -10,6 +12,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -25,6 +28,8 @@ import java.util.function.Consumer;
  * replica of the controller. Everything runs on lane 0.
  */
 public final class ControllerHost {
+    private static final long JOIN_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
     private final NodeRuntime runtime;
     private final ControllerReplica replica;
     private final ClusterMember member;
@@ -57,6 +62,14 @@ public final class ControllerHost {
         if (voters.contains(runtime.nodeId())
                 || replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID)) {
             replica.start(voters);
+        } else if (descriptor.roles().contains(Role.CONTROLLER)) {
+            // With an old or empty disk this node may be a member without knowing it, and the others wait for its
+            // reply.
+            rpc.endpoint().loop().schedule(JOIN_TIMEOUT_NANOS, () -> {
+                if (!member.hasJoined()) {
+                    replica.start(voters);
+                }
+            });
         }
     }
 

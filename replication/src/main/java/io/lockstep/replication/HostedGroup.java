@@ -214,6 +214,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public void setKnownVoters(List<Integer> voters) {
+        replica.setKnownVoters(voters);
+    }
+
+    @Override
     public void setTargetVoters(List<Integer> voters) {
         Leader leader = replica.leader();
         if (leader != null) {

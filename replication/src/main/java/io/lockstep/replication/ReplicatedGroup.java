@@ -66,6 +66,9 @@ public interface ReplicatedGroup {
     /** Returns the latest membership known to be committed. */
     Membership membership();
 
+    /** Replaces the {@code knownVoters} of {@link ReplicationHost#addGroup}, which a joining replica waits for. */
+    void setKnownVoters(List<Integer> voters);
+
     /**
      * Moves the membership toward {@code voters}, one node at a time: add as learner, catch up, promote, remove. A
      * leader outside the target transfers its leadership. Ignored unless this replica leads, and forgotten when it

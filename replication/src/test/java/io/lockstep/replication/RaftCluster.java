@@ -119,6 +119,17 @@ final class RaftCluster {
         return findLeader(groupId).orElseThrow();
     }
 
+    void changeVoters(int groupId, List<Integer> target) {
+        simulation.runUntil(
+                () -> {
+                    Optional<ReplicatedGroup> leader = findLeader(groupId);
+                    leader.ifPresent(group -> group.setTargetVoters(target));
+                    return leader.isPresent() && leader.get().membership().equals(Membership.ofVoters(target));
+                },
+                TIMEOUT);
+        knownVoters.set(groupId, target);
+    }
+
     LogPosition proposeRandomCommand(ReplicatedGroup leader) {
         byte[] payload = new byte[simulation.random().nextInt(1, 100)];
         simulation.random().nextBytes(payload);

@@ -101,6 +101,7 @@ final class RaftFaultScenario {
             cluster.listReplicas(groupId).forEach(replica -> replica.setTargetVoters(target));
             if (Membership.ofVoters(target).equals(cluster.histories.get(groupId).committedMembership)) {
                 cluster.knownVoters.set(groupId, target);
+                cluster.listReplicas(groupId).forEach(replica -> replica.setKnownVoters(target));
             }
             for (int nodeId : nodeIds) {
                 boolean expected = target.contains(nodeId)

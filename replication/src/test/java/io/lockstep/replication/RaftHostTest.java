@@ -2,6 +2,7 @@ package io.lockstep.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,15 +120,30 @@ class RaftHostTest {
         cluster.commitEntries(0, 1000);
         List<Integer> target = List.of(3, 4, 5);
         target.forEach(cluster::startNode);
-        for (int i = 0; i < 50; i++) {
-            cluster.waitForLeader(0).setTargetVoters(target);
-            cluster.simulation.runFor(Duration.ofMillis(100));
-        }
+        cluster.changeVoters(0, target);
         cluster.crashAllNodes();
         target.forEach(cluster::startNode);
         cluster.commitEntries(0, 1);
         assertThat(cluster.waitForLeader(0).membership()).isEqualTo(Membership.ofVoters(target));
         assertThat(cluster.histories.getFirst().snapshotInstallCount).isEqualTo(3);
+    }
+
+    @Test
+    void rejoiningNodesDoNotConfirmTheObsoleteMembershipOfAnOldDisk() {
+        RaftCluster cluster = RaftCluster.startCluster(3, 1);
+        SimulatedNode.StorageImage oldImage = cluster.simulation.node(2).captureStorage();
+        List<Integer> target = List.of(2, 3, 4);
+        List.of(3, 4).forEach(cluster::startNode);
+        cluster.changeVoters(0, target);
+
+        cluster.crashAllNodes();
+        cluster.simulation.node(2).restoreStorage(oldImage);
+        cluster.startNode(2);
+        List.of(0, 1).forEach(cluster::restartWithEmptyDisk);
+        cluster.simulation.runFor(RaftCluster.TIMEOUT);
+        assertThat(cluster.findLeader(0)).isEmpty();
+        List.of(3, 4).forEach(cluster::startNode);
+        cluster.commitEntries(0, 1);
     }
 
     @Test

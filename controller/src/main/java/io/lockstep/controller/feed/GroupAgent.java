@@ -43,8 +43,12 @@ final class GroupAgent {
         ClusterMetadata metadata = view.metadata();
         int transferCount = 0;
         for (GroupPlacement placement : metadata.listGroups()) {
-            ReplicatedGroup group = findLedGroup(placement.groupId());
+            ReplicatedGroup group = replication.findGroup(placement.groupId());
             if (group == null) {
+                continue;
+            }
+            group.setKnownVoters(placement.voters());
+            if (!group.isLeader()) {
                 continue;
             }
             group.setTargetVoters(placement.targetVoters());

@@ -69,6 +69,7 @@ public sealed interface RaftMessage {
      *
      * @param lastPosition includes entries that are not fsynced yet
      * @param membership the last one in the sender's log, or null if that is empty
+     * @param knownVoters who the sender's node believes the voters are; empty once the sender has recovered
      * @param barrier a no-op that the sender, as leader, appended after this incarnation's query and has committed
      */
     record RecoveryReply(
@@ -78,6 +79,7 @@ public sealed interface RaftMessage {
             long term,
             LogPosition lastPosition,
             @Nullable Membership membership,
+            List<Integer> knownVoters,
             boolean logDamaged,
             @Nullable LogPosition barrier)
             implements RaftMessage {}

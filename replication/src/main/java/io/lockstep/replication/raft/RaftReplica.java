@@ -65,6 +65,10 @@ public final class RaftReplica {
         return leader;
     }
 
+    public void setKnownVoters(List<Integer> voters) {
+        recovery.setKnownVoters(voters);
+    }
+
     public int leaderId() {
         return leader != null ? state.nodeId : follower.leaderId();
     }

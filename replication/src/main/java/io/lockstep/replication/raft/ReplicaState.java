@@ -24,9 +24,9 @@ public final class ReplicaState {
     final RandomGenerator random;
     final ReplicaListener listener;
 
-    private final Membership knownMembership;
     private final List<Integer> lostNodeIds;
     private final Queue<Runnable> heldSends = EvictingQueue.create(MAX_HELD_MESSAGES);
+    private Membership knownMembership;
     private long commitIndex;
 
     /**
@@ -82,6 +82,13 @@ public final class ReplicaState {
 
     Membership knownMembership() {
         return knownMembership;
+    }
+
+    /** Returns whether they changed. */
+    boolean replaceKnownVoters(List<Integer> voters) {
+        Membership previous = knownMembership;
+        knownMembership = Membership.ofVoters(voters);
+        return !knownMembership.equals(previous);
     }
 
     List<Integer> voters() {

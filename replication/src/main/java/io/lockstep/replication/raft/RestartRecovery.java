@@ -74,6 +74,13 @@ final class RestartRecovery {
         }
     }
 
+    void setKnownVoters(List<Integer> voters) {
+        if (!complete && state.replaceKnownVoters(voters)) {
+            voters.forEach(this::addContact);
+            startRound();
+        }
+    }
+
     void startRound() {
         querying = true;
         replies.clear();
@@ -111,6 +118,7 @@ final class RestartRecovery {
             if (reply.membership() != null) {
                 reply.membership().listNodeIds().forEach(this::addContact);
             }
+            reply.knownVoters().forEach(this::addContact);
             replies.put(senderId, reply);
             checkPass();
         }
@@ -146,7 +154,10 @@ final class RestartRecovery {
                 Comparator.comparing(entry -> entry.getValue().lastPosition()));
         Membership membership = Objects.requireNonNullElse(best.getValue().membership(), state.knownMembership());
         List<Integer> memberIds = state.excludeLostNodes(membership.listNodeIds());
-        if (!replies.keySet().containsAll(memberIds) || isMajorityDamaged(membership)) {
+        if (!replies.keySet().containsAll(memberIds)
+                || !haveKnownVotersReplied(state.nodeId)
+                || !memberIds.stream().allMatch(this::haveKnownVotersReplied)
+                || isMajorityDamaged(membership)) {
             return;
         }
         if (memberIds.stream().allMatch(this::hasRepliedTwiceFromOneIncarnation)) {
@@ -158,6 +169,16 @@ final class RestartRecovery {
         } else {
             startPass();
         }
+    }
+
+    /**
+     * A node that left the group and is rejoining has an empty log, which would confirm an obsolete membership from an
+     * old disk. So the reply of a joining replica counts only together with a majority of the voters that it knows.
+     */
+    private boolean haveKnownVotersReplied(int nodeId) {
+        List<Integer> voters =
+                state.excludeLostNodes(requireNonNull(replies.get(nodeId)).knownVoters());
+        return voters.isEmpty() || voters.contains(nodeId) || ReplicaState.isMajority(voters, replies::containsKey);
     }
 
     private boolean hasRepliedTwiceFromOneIncarnation(int nodeId) {
@@ -211,6 +232,7 @@ final class RestartRecovery {
                 state.term(),
                 log.lastPosition(),
                 log.findMembership(log.lastIndex()),
+                complete ? List.of() : state.knownMembership().voters(),
                 log.isDamaged(),
                 barrier);
     }

@@ -37,7 +37,7 @@ final class AdminClient {
 
     private void scheduleNextOperation() {
         finished = true;
-        simulation.schedule(simulation.random().nextLong(MAX_DELAY_NANOS), this::startOperation);
+        simulation.schedule(simulation.random().nextLong(workload.timeScale * MAX_DELAY_NANOS), this::startOperation);
     }
 
     private void startOperation() {
@@ -48,7 +48,12 @@ final class AdminClient {
         operationCount++;
         switch (simulation.random().nextInt(9)) {
             case 0, 1 -> createView(simulation.drawElement(ShopRelation.VIEWS).withName("view_" + operationCount));
-            case 2, 3 ->
+            case 2 ->
+                executeLastStatement(simulation
+                        .drawElement(ShopRelation.VIEWS)
+                        .formatCreateView()
+                        .replace("CREATE", "CREATE OR REPLACE"));
+            case 3 ->
                 executeLastStatement("REFRESH MATERIALIZED VIEW "
                         + simulation.drawElement(ShopRelation.VIEWS).name());
             case 4 -> dropOldestView();

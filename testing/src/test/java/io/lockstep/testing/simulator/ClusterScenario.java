@@ -19,7 +19,7 @@ import java.util.stream.DoubleStream;
 
 /** One seeded run of a whole cluster: create the schema, run clients under faults, heal, and check every promise. */
 final class ClusterScenario {
-    private static final Duration FAULT_PHASE = Duration.ofSeconds(12);
+    private static final Duration FAULT_PHASE = Duration.ofSeconds(8);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     /** P1: every write is in every view this long after all nodes are up. */
@@ -63,6 +63,7 @@ final class ClusterScenario {
                 () -> describeFinalDifference(createChecker().computeFinalModel()));
         waitUntil(RECOVERY_TIMEOUT, () -> admin.isFinished() ? "" : "liveness: a DDL statement has no response");
         checkWritesSucceed();
+        checkAuditsFoundNothing();
 
         ClientHistory history = workload.history;
         long writeCount = history.writes.stream()
@@ -88,8 +89,8 @@ final class ClusterScenario {
     }
 
     private void injectFaults() {
-        long endNanos = simulation.nowNanos() + FAULT_PHASE.toNanos();
-        int maxIntervalMillis = simulation.random().nextInt(500, 4000);
+        long endNanos = simulation.nowNanos() + workload.timeScale * FAULT_PHASE.toNanos();
+        int maxIntervalMillis = workload.timeScale * simulation.random().nextInt(300, 3000);
         while (simulation.nowNanos() < endNanos) {
             simulation.runFor(Duration.ofMillis(simulation.random().nextInt(maxIntervalMillis)));
             if (simulation.drawBoolean(0.35)) {
@@ -105,7 +106,7 @@ final class ClusterScenario {
     /** The cluster is idle most of the time, so a fault at a uniformly random time would rarely interrupt a write. */
     private void runIntoNextWrite() {
         long writeId = workload.nextWriteId();
-        simulation.tryRunUntil(() -> workload.nextWriteId() > writeId, POLL_INTERVAL);
+        simulation.tryRunUntil(() -> workload.nextWriteId() > writeId, POLL_INTERVAL.multipliedBy(workload.timeScale));
         simulation.runFor(Duration.ofNanos(simulation.random().nextLong(MILLISECONDS.toNanos(3))));
     }
 
@@ -158,6 +159,18 @@ final class ClusterScenario {
             }
         }
         return "";
+    }
+
+    /** No fault changes a stored row, so a finding is a false alarm or a bug that the audit's repair has hidden. */
+    private void checkAuditsFoundNothing() {
+        waitUntil(VISIBILITY_TIMEOUT, () -> {
+            Response response = executeAndWait(0, "SELECT * FROM lockstep.audits WHERE mismatch_count > 0");
+            checkState(
+                    response.results().stream().allMatch(List::isEmpty),
+                    "P7: the continuous audit has reported a difference from the tables: %s",
+                    response);
+            return response.isSuccess() ? "" : "liveness: cannot read the audits: " + response;
+        });
     }
 
     private void checkWritesSucceed() {

@@ -50,7 +50,7 @@ final class SessionClient {
     }
 
     private void scheduleNextOperation() {
-        long maxDelayNanos = MILLISECONDS.toNanos(simulation.drawBoolean(0.25) ? 600 : 1);
+        long maxDelayNanos = MILLISECONDS.toNanos(simulation.drawBoolean(0.25) ? 600L * workload.timeScale : 1);
         simulation.schedule(simulation.random().nextLong(maxDelayNanos), this::startOperation);
     }
 

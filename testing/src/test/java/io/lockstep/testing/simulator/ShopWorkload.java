@@ -20,6 +20,9 @@ final class ShopWorkload {
 
     private static final int RECENT_ID_COUNT = 3;
 
+    /** Enough rows under one key to split the chunks of a view and the nodes of an operator's state. */
+    private static final int BULK_ORDER_COUNT = 150;
+
     final SimulatedCluster cluster;
     final ClientHistory history = new ClientHistory();
     final LogObserver log = new LogObserver();
@@ -27,6 +30,9 @@ final class ShopWorkload {
 
     /** Views whose creation was acknowledged and that nobody has tried to drop. */
     final Set<String> existingViewNames = new HashSet<>(Lists.transform(views, ShopRelation::name));
+
+    /** Stretches a run, so that checkpoints, log truncation, audits and the replacement of replicas take place. */
+    final int timeScale;
 
     SessionState lastWriterSession;
     PositionVector acknowledgedPositions;
@@ -36,6 +42,7 @@ final class ShopWorkload {
 
     private final Simulation simulation;
     private final RandomGenerator random;
+    private final double bulkOrderProbability;
     private final List<Long> productIds = new ArrayList<>();
     private final List<Long> orderIds = new ArrayList<>();
     private long nextWriteId = ShopModel.CUSTOMER_COUNT;
@@ -44,6 +51,8 @@ final class ShopWorkload {
         this.cluster = cluster;
         this.simulation = cluster.simulation();
         this.random = simulation.random();
+        this.timeScale = simulation.drawElement(List.of(1, 1, 3, 8));
+        this.bulkOrderProbability = simulation.drawElement(List.of(0.0, 0.0, 0.0, 0.03));
         this.lastWriterSession = createEmptySession();
         this.acknowledgedPositions = lastWriterSession.written();
         simulation.network().setInterceptor(log);
@@ -77,7 +86,11 @@ final class ShopWorkload {
         }
         if (kind <= 5 || orderIds.isEmpty()) {
             orderIds.add(writeId);
-            return ShopWrite.createOrder(writeId, drawId(productIds), random.nextInt(1, 5));
+            return ShopWrite.createOrder(
+                    writeId,
+                    drawId(productIds),
+                    random.nextInt(1, 5),
+                    simulation.drawBoolean(bulkOrderProbability) ? BULK_ORDER_COUNT : 1);
         }
         return switch (kind) {
             case 6 -> ShopWrite.incrementQuantity(writeId, drawId(orderIds));

@@ -14,6 +14,8 @@ import java.util.function.Consumer;
  */
 record ShopWrite(
         long writeId, long shardKey, Long referencedProductId, List<Statement> changes, Consumer<ShopModel> effect) {
+    private static final long BULK_ID_STRIDE = 1_000_000;
+
     static ShopWrite createProduct(long writeId, long price) {
         return new ShopWrite(
                 writeId,
@@ -36,7 +38,11 @@ record ShopWrite(
                         productId, (_, old) -> new Product(productId, price, old.version() + 1)));
     }
 
-    static ShopWrite createOrder(long writeId, long productId, long quantity) {
+    static ShopWrite createOrder(long writeId, long productId, long quantity, int orderCount) {
+        String insertOrders = orderCount == 1
+                ? "INSERT INTO orders VALUES ($1, $2, $3, $4)"
+                : "INSERT INTO orders SELECT $1::bigint, $2::bigint + i * %d, $3::bigint, $4::bigint + i FROM generate_series(0, %d) i"
+                        .formatted(BULK_ID_STRIDE, orderCount - 1);
         long customerId = getCustomerId(writeId);
         String countCheckout = """
                 INSERT INTO customers VALUES ($1, 1)
@@ -48,15 +54,13 @@ record ShopWrite(
                 productId,
                 List.of(
                         new Statement(countCheckout, customerId),
-                        new Statement(
-                                "INSERT INTO orders VALUES ($1, $2, $3, $4)",
-                                customerId,
-                                writeId,
-                                productId,
-                                quantity)),
+                        new Statement(insertOrders, customerId, writeId, productId, quantity)),
                 model -> {
                     model.checkoutCounts.merge(customerId, 1L, Long::sum);
-                    model.orders.put(writeId, new Order(customerId, writeId, productId, quantity));
+                    for (int i = 0; i < orderCount; i++) {
+                        long orderId = writeId + i * BULK_ID_STRIDE;
+                        model.orders.put(orderId, new Order(customerId, orderId, productId, quantity + i));
+                    }
                 });
     }
 

@@ -24,12 +24,12 @@ import org.slf4j.LoggerFactory;
 final class SimulatedCluster {
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
     private static final List<Integer> SEED_IDS = List.of(0, 1, 2);
-    private static final long HEAP_BYTES = 32 << 20;
 
     private final Simulation simulation;
     private final List<Integer> nodeIds;
     private final ClusterSettings settings;
     private final ReplicationOptions replication;
+    private final long heapBytes;
     private final Map<Integer, Node> nodes = new HashMap<>();
 
     SimulatedCluster(Simulation simulation) {
@@ -48,7 +48,9 @@ final class SimulatedCluster {
                 /* deadNodeTimeoutSeconds= */ simulation.drawElement(List.of(2, 300)));
         // The small log is truncated within a run, so that replicas need snapshots and streams lose their input.
         this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
-        LOG.info("{} nodes, {}, {}", nodeIds.size(), settings, replication);
+        // The small heap makes every cache evict.
+        this.heapBytes = simulation.drawElement(List.of(1 << 20, 32 << 20));
+        LOG.info("{} nodes of {} bytes, {}, {}", nodeIds.size(), heapBytes, settings, replication);
     }
 
     Simulation simulation() {
@@ -81,7 +83,7 @@ final class SimulatedCluster {
         NodeDescriptor descriptor =
                 new NodeDescriptor(nodeId, List.of(Role.values()), host, host + ":1", host + ":2", host + ":3");
         NodeConfig config =
-                new NodeConfig(descriptor, SEED_IDS, nodeIds.size(), settings, Catalog.EMPTY, HEAP_BYTES, replication);
+                new NodeConfig(descriptor, SEED_IDS, nodeIds.size(), settings, Catalog.EMPTY, heapBytes, replication);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
             nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config, simulation.random()));
