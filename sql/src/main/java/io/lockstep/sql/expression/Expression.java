@@ -2,7 +2,9 @@ package io.lockstep.sql.expression;
 
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A bound, typed scalar expression over one input row. Every conversion that changes a value is an explicit node. */
@@ -13,7 +15,20 @@ public sealed interface Expression {
     record Column(int index, SqlType type) implements Expression {}
 
     /** A constant. */
-    record Literal(@Nullable Object value, SqlType type) implements Expression {}
+    record Literal(@Nullable Object value, SqlType type) implements Expression {
+        /** Compares bytea values by content, so that GROUP BY recognises a repeated expression. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Literal literal
+                    && type.equals(literal.type)
+                    && Objects.deepEquals(value, literal.value);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.deepHashCode(new Object[] {value, type});
+        }
+    }
 
     /** A statement parameter: {@code $1} has index 0. */
     record Parameter(int index, SqlType type) implements Expression {}

@@ -1,12 +1,14 @@
 package io.lockstep.testing.differential;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.collect.Lists;
 import io.lockstep.projector.compiler.DataflowCompiler;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.catalog.Catalog;
@@ -35,27 +37,23 @@ class RandomPlanningTest {
                         requireNonNull(((Command.Ddl) analyze(catalog, table.drawDefinition())).change()));
                 tables.add(table.toFromItem());
             }
+            Catalog schema = catalog;
             for (int i = 0; i < 50; i++) {
                 String sql = new RandomQueries(choices, tables).drawQuery().sql();
-                Plan plan = ((Command.Query) analyze(catalog, sql)).plan();
-                List<SortKey> keys = Lists.transform(
-                        choices.drawSubset(Plans.getOrdinals(plan.types().size()), 2), SortKey::ascending);
-                var definition = new DataflowDefinition(
-                        1,
-                        1,
-                        "v",
-                        1,
-                        plan,
-                        keys,
-                        false,
-                        Cut.createEmpty(4),
-                        choices.drawInt(1, 3),
-                        choices.drawInt(1, 3));
-                assertThatCode(() -> DataflowCompiler.compile(definition))
+                assertThatCode(() -> compileRandomIndex(schema, sql, choices))
                         .as("%s", sql)
                         .doesNotThrowAnyException();
             }
         });
+    }
+
+    private static void compileRandomIndex(Catalog catalog, String sql, Choices choices) {
+        Plan plan = ((Command.Query) analyze(catalog, sql)).plan();
+        List<SortKey> keys = Lists.transform(
+                choices.drawSubset(Plans.getOrdinals(plan.types().size()), 2), SortKey::ascending);
+        var definition = new DataflowDefinition(
+                1, 1, "v", 1, plan, keys, false, Cut.createEmpty(4), choices.drawInt(1, 3), choices.drawInt(1, 3));
+        assertThat(DataflowCompiler.compile(definition).getLast().index()).isEqualTo(StreamId.VIEW_STAGE);
     }
 
     private static Command analyze(Catalog catalog, String sql) {
