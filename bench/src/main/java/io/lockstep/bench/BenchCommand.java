@@ -10,8 +10,11 @@ import io.lockstep.bench.report.Recording;
 import io.lockstep.bench.report.Report;
 import io.lockstep.client.DatabaseUrl;
 import io.lockstep.client.UrlOption;
+import io.lockstep.client.ViewVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,17 +79,12 @@ public final class BenchCommand {
                     boolean skipsVerify)
             throws Exception {
         DatabaseUrl url = Servers.discoverHosts(urlOption.parseUrl());
-        Scale scale = new Scale(
-                customerCount != null ? customerCount : Servers.queryLong(url, "SELECT count(*) FROM customers"));
+        Scale scale = new Scale(customerCount != null ? customerCount : countCustomers(url));
         int exitCode;
         try (LoadGenerator generator = new LoadGenerator(url, scale, options)) {
             exitCode = publishReport((findsCapacity ? generator.findCapacity() : generator.run()).toReport(), output);
         }
-        if (!skipsVerify) {
-            System.out.println(
-                    "final size: " + Servers.queryLong(url, "SELECT sum(order_count) FROM customers") + " orders");
-        }
-        return exitCode;
+        return skipsVerify ? exitCode : Math.max(exitCode, verifyFinalState(url));
     }
 
     @Command(name = "merge", description = "Combine the JSON reports of processes that ran at the same time.")
@@ -98,6 +96,20 @@ public final class BenchCommand {
             total.add(Report.read(file));
         }
         return publishReport(total.toReport(), output);
+    }
+
+    private static long countCustomers(DatabaseUrl url) throws SQLException {
+        try (Connection connection = url.connect()) {
+            return Servers.queryLong(connection, "SELECT count(*) FROM customers");
+        }
+    }
+
+    private static int verifyFinalState(DatabaseUrl url) throws SQLException {
+        try (Connection connection = url.connect()) {
+            System.out.println("final size: " + Servers.queryLong(connection, "SELECT sum(order_count) FROM customers")
+                    + " orders");
+            return Servers.isLockstep(connection) ? ViewVerifier.verifyViews(url, List.of()) : 0;
+        }
     }
 
     private static int publishReport(Report report, OutputOption output) throws IOException {

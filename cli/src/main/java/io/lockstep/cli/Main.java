@@ -5,6 +5,7 @@ import io.lockstep.cli.backup.BackupCommand;
 import io.lockstep.cli.backup.RestoreCommand;
 import io.lockstep.cli.cluster.ClusterCommand;
 import io.lockstep.cli.csv.ImportCommand;
+import io.lockstep.cli.demo.DemoCommand;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.sql.SqlException;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         versionProvider = Main.class,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             VerifyCommand.class,

@@ -1,29 +1,16 @@
 package io.lockstep.cli;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Stopwatch;
-import io.lockstep.client.DatabaseUrl;
 import io.lockstep.client.UrlOption;
-import io.lockstep.sql.type.Jsonb;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
+import io.lockstep.client.ViewVerifier;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** {@code lockstep verify}: calls {@code lockstep.verify()} for several views at a time. */
+/** {@code lockstep verify}: compares views with the primary. */
 @Command(
         name = "verify",
         description = {
@@ -31,76 +18,14 @@ import picocli.CommandLine.Parameters;
             "Exits with 0 if they are equal, 1 if they differ, and 2 if a view could not be compared."
         })
 public final class VerifyCommand implements Callable<Integer> {
-    private static final int MAX_CONCURRENT_VIEWS = 8;
-
     @Mixin
     UrlOption urlOption = new UrlOption();
 
     @Parameters(paramLabel = "VIEW", description = "The views to compare. Without any, all views.")
     List<String> viewNames = new ArrayList<>();
 
-    private enum Outcome {
-        EQUAL,
-        DIFFERENT,
-        FAILED
-    }
-
     @Override
     public Integer call() throws SQLException {
-        DatabaseUrl url = urlOption.parseUrl();
-        try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_VIEWS)) {
-            List<CompletableFuture<Outcome>> results = (viewNames.isEmpty() ? listViews(url) : viewNames)
-                    .stream()
-                            .map(name -> CompletableFuture.supplyAsync(() -> verifyView(url, name), executor))
-                            .toList();
-            List<Outcome> outcomes =
-                    results.stream().map(CompletableFuture::join).toList();
-            return outcomes.contains(Outcome.DIFFERENT) ? 1 : outcomes.contains(Outcome.FAILED) ? 2 : 0;
-        }
-    }
-
-    private static List<String> listViews(DatabaseUrl url) throws SQLException {
-        List<String> names = new ArrayList<>();
-        try (Connection connection = url.connect();
-                Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery(
-                        "SELECT quote_ident(relname) FROM pg_class WHERE relkind = 'm' ORDER BY 1")) {
-            while (rows.next()) {
-                names.add(rows.getString(1));
-            }
-        }
-        return names;
-    }
-
-    private static Outcome verifyView(DatabaseUrl url, String name) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        try {
-            JsonNode audit = fetchAudit(url, name);
-            long mismatchCount = audit.get("mismatch_count").asLong();
-            System.out.printf(
-                    Locale.ROOT,
-                    "%s: %s, %,d rows at cut %d in %s%n%s",
-                    name,
-                    mismatchCount == 0 ? "equal" : mismatchCount + " differences",
-                    audit.get("row_count").asLong(),
-                    audit.get("cut").asLong(),
-                    stopwatch,
-                    audit.get("detail").asText().indent(2));
-            return mismatchCount == 0 ? Outcome.EQUAL : Outcome.DIFFERENT;
-        } catch (SQLException e) {
-            System.err.println(name + ": not compared: " + e.getMessage());
-            return Outcome.FAILED;
-        }
-    }
-
-    private static JsonNode fetchAudit(DatabaseUrl url, String name) throws SQLException {
-        try (Connection connection = url.connect();
-                PreparedStatement statement = connection.prepareStatement("SELECT lockstep.verify(?::regclass)")) {
-            statement.setString(1, name);
-            try (ResultSet rows = statement.executeQuery()) {
-                checkState(rows.next(), "lockstep.verify(%s) returned no row", name);
-                return Jsonb.parse(rows.getString(1));
-            }
-        }
+        return ViewVerifier.verifyViews(urlOption.parseUrl(), viewNames);
     }
 }

@@ -54,7 +54,7 @@ public final class NodeProcess {
                     new SecureRandom());
             runtime.start();
             runtime.listenForPeers(config.listen().peer());
-            HttpService.start(config.listen().http(), node, metrics);
+            HttpService.start(config, node, metrics);
             LOG.info("Node {} is joining the cluster through {}", runtime.nodeId(), config.seeds());
             runtime.listenForClients(
                     config.listen().sql(), selectClientLanes(config), config.clientTls(), awaitClientAcceptor(node));

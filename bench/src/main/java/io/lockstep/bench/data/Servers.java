@@ -41,9 +41,8 @@ public final class Servers {
                 : new DatabaseUrl(hosts, url.user(), url.password(), url.database(), url.parameters());
     }
 
-    public static long queryLong(DatabaseUrl url, String sql) throws SQLException {
-        try (Connection connection = url.connect();
-                Statement statement = connection.createStatement();
+    public static long queryLong(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
             checkState(result.next(), "%s returned no row", sql);
             return result.getLong(1);

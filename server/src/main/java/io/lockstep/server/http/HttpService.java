@@ -2,26 +2,38 @@ package io.lockstep.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.lockstep.server.Node;
+import io.lockstep.server.ProcessConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.Executors;
 
 /** The HTTP endpoints of a node. They run on their own threads, so they answer even when a loop is busy. */
 public final class HttpService {
+    private static final String CHART_LIBRARY = "META-INF/resources/webjars/uplot/1.6.30/dist/";
+    private static final Map<String, Asset> ASSETS = Map.of(
+            "/", new Asset("console/index.html", "text/html"),
+            "/console.js", new Asset("console/console.js", "text/javascript"),
+            "/console.css", new Asset("console/console.css", "text/css"),
+            "/uplot.js", new Asset(CHART_LIBRARY + "uPlot.iife.min.js", "text/javascript"),
+            "/uplot.css", new Asset(CHART_LIBRARY + "uPlot.min.css", "text/css"));
+
+    private record Asset(String resourceName, String contentType) {}
+
     private HttpService() {}
 
-    public static void start(InetSocketAddress address, Node node, PrometheusMeterRegistry metrics) throws IOException {
-        HttpServer server;
-        try {
-            server = HttpServer.create(address, 0);
-        } catch (BindException e) {
-            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
-        }
+    public static void start(ProcessConfig config, Node node, PrometheusMeterRegistry metrics) throws IOException {
+        HttpServer server = createServer(config);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext(
                 "/metrics", exchange -> respond(exchange, 200, "text/plain; version=0.0.4", metrics.scrape()));
@@ -30,6 +42,8 @@ public final class HttpService {
             boolean isReady = node.isCaughtUp();
             respond(exchange, isReady ? 200 : 503, "text/plain", isReady ? "up\n" : "recovering\n");
         });
+        HttpHandler status = new ConsoleStatusHandler(config.listen().sql(), metrics);
+        server.createContext("/", exchange -> serveConsole(exchange, status));
         server.start();
     }
 
@@ -37,8 +51,42 @@ public final class HttpService {
         try (exchange) {
             byte[] bytes = body.getBytes(UTF_8);
             exchange.getResponseHeaders().set("Content-Type", contentType + "; charset=utf-8");
+            exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+            exchange.getResponseHeaders().set("Cache-Control", "no-store");
             exchange.sendResponseHeaders(status, bytes.length);
             exchange.getResponseBody().write(bytes);
+        }
+    }
+
+    private static void serveConsole(HttpExchange exchange, HttpHandler status) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        Asset asset = ASSETS.get(path);
+        if (!ConsoleStatusHandler.isConfidential(exchange)) {
+            respond(exchange, 403, "text/plain", "Beyond loopback, the console needs --tls-certificate.\n");
+        } else if (path.equals("/api/status")) {
+            status.handle(exchange);
+        } else if (asset != null) {
+            respond(
+                    exchange,
+                    200,
+                    asset.contentType(),
+                    Resources.toString(Resources.getResource(asset.resourceName()), UTF_8));
+        } else {
+            respond(exchange, 404, "text/plain", "not found\n");
+        }
+    }
+
+    private static HttpServer createServer(ProcessConfig config) throws IOException {
+        InetSocketAddress address = config.listen().http();
+        try {
+            if (config.clientTls() == null) {
+                return HttpServer.create(address, 0);
+            }
+            HttpsServer server = HttpsServer.create(address, 0);
+            server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) config.clientTls()).context()));
+            return server;
+        } catch (BindException e) {
+            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
     }
 }

@@ -1,0 +1,131 @@
+package io.lockstep.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.io.BaseEncoding;
+import com.google.common.net.HostAndPort;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpsExchange;
+import io.lockstep.client.DatabaseUrl;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the console's data. It logs in to this node's SQL port as the visitor, so SQL's users are the only ones. */
+final class ConsoleStatusHandler implements HttpHandler {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String BASIC_SCHEME = "Basic ";
+    private static final Map<String, String> QUERIES = ImmutableMap.of(
+            "nodes", "SELECT * FROM lockstep.nodes ORDER BY node_id",
+            "shards", "SELECT * FROM lockstep.shards ORDER BY shard_id",
+            "positions",
+                    "SELECT view_name, shard_id, min(cut) AS cut, min(applied_index) AS applied_index, max(lag_ms) AS lag_ms,"
+                            + " count(*) AS replica_count FROM lockstep.view_positions GROUP BY 1, 2 ORDER BY 1, 2",
+            "builds", "SELECT * FROM lockstep.view_builds ORDER BY view_name",
+            "audits", "SELECT * FROM lockstep.audits ORDER BY finished_at DESC");
+
+    private final HostAndPort sqlAddress;
+    private final MeterRegistry metrics;
+
+    ConsoleStatusHandler(InetSocketAddress sqlAddress, MeterRegistry metrics) {
+        InetAddress host = sqlAddress.getAddress().isAnyLocalAddress()
+                ? InetAddress.getLoopbackAddress()
+                : sqlAddress.getAddress();
+        this.sqlAddress = HostAndPort.fromParts(host.getHostAddress(), sqlAddress.getPort());
+        this.metrics = metrics;
+    }
+
+    /** Returns whether a password can travel over the connection of {@code exchange} without being exposed. */
+    static boolean isConfidential(HttpExchange exchange) {
+        return exchange instanceof HttpsExchange
+                || exchange.getRemoteAddress().getAddress().isLoopbackAddress();
+    }
+
+    @Override
+    public void handle(HttpExchange exchange) throws IOException {
+        List<String> credentials = parseCredentials(exchange.getRequestHeaders().getFirst("Authorization"));
+        if (credentials.size() != 2 || credentials.contains("")) {
+            HttpService.respond(exchange, 401, "text/plain", "A user and a password are required.");
+            return;
+        }
+        DatabaseUrl url = new DatabaseUrl(
+                List.of(sqlAddress),
+                credentials.getFirst(),
+                credentials.getLast(),
+                "lockstep",
+                Map.of("socketTimeout", "15"));
+        try (Connection connection = url.connect()) {
+            HttpService.respond(exchange, 200, "application/json", JSON.writeValueAsString(collectStatus(connection)));
+        } catch (SQLException e) {
+            boolean isAuthorizationError = Strings.nullToEmpty(e.getSQLState()).startsWith("28");
+            HttpService.respond(
+                    exchange, isAuthorizationError ? 401 : 503, "text/plain", String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Map<String, Object> collectStatus(Connection connection) {
+        Map<String, Object> status = new LinkedHashMap<>();
+        for (String kind : List.of("read", "write")) {
+            String name = "lockstep.gateway." + kind;
+            status.put(
+                    kind + "_count", metrics.get(name + "s").functionCounter().count());
+            status.put(
+                    kind + "_p99_ms",
+                    metrics.get(name + ".latency")
+                            .timer()
+                            .takeSnapshot()
+                            .percentileValues()[1]
+                            .value(MILLISECONDS));
+        }
+        try {
+            for (Map.Entry<String, String> query : QUERIES.entrySet()) {
+                status.put(query.getKey(), queryRows(connection, query.getValue()));
+            }
+        } catch (SQLException e) {
+            // Nodes and shards stay readable without the controller, which is when an operator needs them most.
+            status.put("error", String.valueOf(e.getMessage()));
+        }
+        return status;
+    }
+
+    private static List<Map<String, Object>> queryRows(Connection connection, String sql) throws SQLException {
+        List<Map<String, Object>> rows = new ArrayList<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            while (result.next()) {
+                Map<String, Object> row = new LinkedHashMap<>();
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.put(result.getMetaData().getColumnLabel(column), result.getObject(column));
+                }
+                rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    private static List<String> parseCredentials(@Nullable String header) {
+        String encoded =
+                header != null && header.startsWith(BASIC_SCHEME) ? header.substring(BASIC_SCHEME.length()) : "";
+        return BaseEncoding.base64().canDecode(encoded)
+                ? Splitter.on(':')
+                        .limit(2)
+                        .splitToList(new String(BaseEncoding.base64().decode(encoded), UTF_8))
+                : List.of();
+    }
+}

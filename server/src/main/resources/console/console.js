@@ -1,0 +1,157 @@
+/**
+ * @typedef {{node_id: number, state: string, hosted_roles: string, zone: string, sql_address: string}} ClusterNode
+ * @typedef {{shard_id: number, leader_node_id: number | null, commit_index: number}} Shard
+ * @typedef {{view_name: string, shard_id: number, cut: number, applied_index: number, lag_ms: number, replica_count: number}} Position
+ * @typedef {{view_name: string, state: string, rows_done: number, rows_total: number}} Build
+ * @typedef {{view_name: string, row_count: number, mismatch_count: number, finished_at: number}} Audit
+ * @typedef {{nodes?: ClusterNode[], shards?: Shard[], positions?: Position[], builds?: Build[], audits?: Audit[],
+ *   error?: string, read_count: number, write_count: number, read_p99_ms: number, write_p99_ms: number}} Status
+ * @typedef {{name: string, positions: Position[], audit?: Audit, build?: Build}} View
+ * @typedef {"good" | "warning" | "bad"} Severity
+ */
+
+const POLL_INTERVAL_MS = 2000;
+const MAX_SAMPLE_COUNT = 300;
+const MAX_HEALTHY_LAG_MS = 1000;
+const SERIES_COLORS = ["#0072b2", "#d55e00", "#009e73"];
+
+/** @type {{seconds: number, counters: number[], latencies: number[]}[]} */
+const samples = [];
+/** @type {Map<string, uPlot>} */
+const charts = new Map();
+
+/** @param {string} id */
+function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} tag @param {object} properties @param {(Node | string)[]} children */
+function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** @param {Severity} severity @param {string} text */
+function createLabel(severity, text) {
+  return createElement("span", { className: severity }, text);
+}
+
+/** @param {string} id @param {(Node | string)[][]} rows */
+function renderTable(id, rows) {
+  getElement(id).replaceChildren(...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)))));
+}
+
+/** @param {Status} status @returns {View[]} */
+function listViews({ builds = [], positions = [], audits = [] }) {
+  return [...new Set(builds.map((build) => build.view_name))].map((name) => ({
+    name,
+    positions: positions.filter((position) => position.view_name === name),
+    audit: audits.find((audit) => audit.view_name === name),
+    build: builds.find((build) => build.view_name === name && build.state === "building"),
+  }));
+}
+
+/** @param {Status} status @param {View[]} views */
+function createVerdict({ error, shards = [], nodes = [] }, views) {
+  /** @param {(view: View) => unknown} condition */
+  const findViews = (condition) => views.filter(condition).map((view) => view.name);
+  /** @type {[Severity, string, (string | number)[]][]} */
+  const problems = [
+    ["bad", "The status is incomplete", error ? [error] : []],
+    ["bad", "The last audit found differences", findViews((view) => view.audit?.mismatch_count)],
+    ["bad", "Views without a live replica", findViews((view) => view.positions.length === 0 && !view.build)],
+    ["bad", "Shards without a leader", shards.filter((shard) => shard.leader_node_id === null).map((shard) => shard.shard_id)],
+    ["warning", "Views that lag", findViews((view) => view.positions[0]?.lag_ms > MAX_HEALTHY_LAG_MS)],
+    ["warning", "Views are in step. Nodes that are not up", nodes.filter((node) => node.state !== "up").map((node) => node.node_id)],
+  ];
+  const problem = problems.find(([, , subjects]) => subjects.length > 0);
+  return problem ? createLabel(problem[0], `${problem[1]}: ${problem[2].join(", ")}`) : createLabel("good", "All views are in step");
+}
+
+/** @param {Position} position @param {Shard[]} shards */
+function createShardMark({ shard_id, applied_index, lag_ms }, shards) {
+  const entriesBehind = Math.max(0, shards[shard_id].commit_index - applied_index);
+  // Positions are as old as the last heartbeat, so under load a healthy view appears some entries behind.
+  const severity = shards[shard_id].leader_node_id === null ? "bad" : entriesBehind > 0 && lag_ms > MAX_HEALTHY_LAG_MS ? "warning" : "good";
+  return createElement("span", { className: `shard ${severity}`, title: `Shard ${shard_id}: ${entriesBehind} entries` });
+}
+
+/** @param {Audit | undefined} audit */
+function describeAudit(audit) {
+  if (!audit) return "pending";
+  const time = new Date(audit.finished_at).toLocaleTimeString();
+  return audit.mismatch_count === 0
+    ? createLabel("good", `${audit.row_count.toLocaleString()} rows equal at ${time}`)
+    : createLabel("bad", `${audit.mismatch_count} differences at ${time}`);
+}
+
+/** @param {Status} status */
+function renderStatus(status) {
+  const { nodes = [], shards = [] } = status;
+  const views = listViews(status);
+  getElement("verdict").replaceChildren(createVerdict(status, views));
+  renderTable("views", views.map(({ name, positions, audit, build }) => [
+    name,
+    String(positions[0]?.replica_count ?? 0),
+    positions[0]?.cut.toLocaleString() ?? "",
+    positions.length > 0 ? `${positions[0].lag_ms} ms` : "",
+    createElement("span", {}, ...positions.map((position) => createShardMark(position, shards))),
+    describeAudit(audit),
+    build ? createElement("progress", { max: Math.max(1, build.rows_total), value: build.rows_done }) : "complete",
+  ]));
+  renderTable("nodes", nodes.map((node) => [
+    String(node.node_id),
+    createLabel(node.state === "up" ? "good" : "bad", node.state),
+    String(shards.filter((shard) => shard.leader_node_id === node.node_id).length),
+    node.hosted_roles.replaceAll(",", ", "),
+    node.zone,
+    node.sql_address,
+  ]));
+}
+
+/** @param {string} id @param {string[]} labels @param {number[][]} points the time, then one value for each label */
+function renderChart(id, labels, points) {
+  const size = { width: getElement(id).clientWidth, height: 200 };
+  const series = labels.map((label, index) => ({ label, stroke: SERIES_COLORS[index], width: 2 }));
+  const chart = charts.get(id) ?? new uPlot({ ...size, series: [{}, ...series], axes: [{}, { size: 70 }] }, [], getElement(id));
+  charts.set(id, chart);
+  chart.setSize(size);
+  chart.setData([points.map((point) => point[0]), ...labels.map((_, index) => points.map((point) => point[index + 1]))]);
+}
+
+/** @param {Status} status */
+function renderHistory({ shards = [], read_count, write_count, read_p99_ms, write_p99_ms }) {
+  const commitCount = shards.reduce((sum, shard) => sum + shard.commit_index, 0);
+  samples.push({ seconds: Date.now() / 1000, counters: [read_count, write_count, commitCount], latencies: [read_p99_ms, write_p99_ms] });
+  samples.splice(0, samples.length - MAX_SAMPLE_COUNT);
+  const rates = samples.slice(1).map(({ seconds, counters }, index) => {
+    const previous = samples[index];
+    return [seconds, ...counters.map((count, kind) => Math.max(0, count - previous.counters[kind]) / (seconds - previous.seconds))];
+  });
+  renderChart("throughput", ["Reads here", "Writes here", "Cluster commits"], rates);
+  renderChart("latency", ["Reads", "Writes"], samples.map(({ seconds, latencies }) => [seconds, ...latencies]));
+}
+
+/** @param {string} authorization */
+async function pollStatus(authorization) {
+  try {
+    const response = await fetch("api/status", { headers: { authorization } });
+    getElement("login").hidden = response.status !== 401;
+    getElement("dashboard").hidden = !response.ok;
+    if (!response.ok) throw new Error(await response.text());
+    const status = await response.json();
+    renderStatus(status);
+    renderHistory(status);
+  } catch (error) {
+    getElement("verdict").replaceChildren(createLabel("bad", /** @type {Error} */ (error).message));
+  }
+  if (getElement("login").hidden) setTimeout(pollStatus, POLL_INTERVAL_MS, authorization);
+}
+
+getElement("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const form = new FormData(/** @type {HTMLFormElement} */ (event.target));
+  const credentials = new TextEncoder().encode(`${form.get("user")}:${form.get("password")}`);
+  pollStatus(`Basic ${btoa(String.fromCharCode(...credentials))}`);
+});
