@@ -25,6 +25,7 @@
     <module>client</module>
     <module>bench</module>
     <module>cli</module>
+    <module>jdbc</module>
     <module>testing</module>
   </modules>
 

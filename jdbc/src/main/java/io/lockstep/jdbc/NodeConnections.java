@@ -1,0 +1,151 @@
+package io.lockstep.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import com.google.common.net.HostAndPort;
+import java.net.URLEncoder;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
+import org.postgresql.PGProperty;
+import org.postgresql.core.BaseConnection;
+
+/**
+ * The physical connections behind one JDBC connection. The <em>primary</em> one holds transactions and session state;
+ * the others run only routed statements.
+ */
+final class NodeConnections {
+    private static final Pattern UNAVAILABLE_STATES = Pattern.compile("08...|57P0.|53300");
+
+    private final Topology topology;
+    private final Properties properties;
+    private final AtomicReference<SessionToken> token;
+    /** Concurrent, because another thread may close or abort the JDBC connection. */
+    private final Map<HostAndPort, NodeConnection> connections = new ConcurrentHashMap<>();
+
+    private final Map<List<Object>, Invocation> settings = new LinkedHashMap<>();
+    private volatile NodeConnection primary;
+    private volatile boolean isClosed;
+    private boolean hasSessionState;
+
+    NodeConnections(Topology topology, Properties properties, AtomicReference<SessionToken> token) throws SQLException {
+        this.topology = topology;
+        this.properties = properties;
+        this.token = token;
+        primary = connectToAny();
+    }
+
+    NodeConnection getPrimary() {
+        return primary;
+    }
+
+    /** Returns whether a statement would behave the same on a connection to another node. */
+    boolean canRoute() throws SQLException {
+        return !hasSessionState && primary.connection.getAutoCommit() && !primary.isInTransaction();
+    }
+
+    /** Records that SQL may have changed the primary's session in a way that the driver cannot repeat elsewhere. */
+    void markSessionState() {
+        hasSessionState = true;
+        primary.forgetSentTokens();
+    }
+
+    /** Returns a connection to one of {@code nodeIds}, preferably an open one, or else the primary. */
+    NodeConnection selectConnection(List<Integer> nodeIds) {
+        List<HostAndPort> addresses = topology.findHealthyAddresses(nodeIds);
+        if (addresses.isEmpty() || addresses.contains(primary.address)) {
+            return primary;
+        }
+        HostAndPort address = addresses.stream()
+                .filter(connections::containsKey)
+                .findFirst()
+                .orElseGet(() -> addresses.get(ThreadLocalRandom.current().nextInt(addresses.size())));
+        try {
+            return connect(address);
+        } catch (SQLException failure) {
+            topology.markFailed(address);
+            return primary;
+        }
+    }
+
+    /** Drops a broken connection. Returns whether the JDBC connection continues without it. */
+    boolean recoverFrom(NodeConnection broken) throws SQLException {
+        if (isClosed) {
+            return false;
+        }
+        topology.markFailed(broken.address);
+        connections.remove(broken.address, broken);
+        if (broken.equals(primary)) {
+            primary = connectToAny();
+        }
+        return true;
+    }
+
+    /** Applies a setter of {@code java.sql.Connection} to all present and future connections. */
+    void applySetting(Invocation setter) throws SQLException {
+        setter.applyTo(primary.connection);
+        boolean isKeyed = setter.getName().equals("setClientInfo") && setter.arguments().length == 2;
+        settings.put(isKeyed ? List.of(setter.method(), setter.arguments()[0]) : List.of(setter.method()), setter);
+        for (NodeConnection other : connections.values()) {
+            if (!other.equals(primary)) {
+                setter.applyTo(other.connection);
+            }
+        }
+    }
+
+    /** Closes or aborts all connections. */
+    void closeAll(Invocation closer) throws SQLException {
+        isClosed = true;
+        for (NodeConnection open : connections.values()) {
+            closer.applyTo(open.connection);
+        }
+    }
+
+    private NodeConnection connectToAny() throws SQLException {
+        SQLException lastFailure = null;
+        for (HostAndPort address : topology.listAddresses()) {
+            try {
+                return connect(address);
+            } catch (SQLException failure) {
+                if (!UNAVAILABLE_STATES
+                        .matcher(Strings.nullToEmpty(failure.getSQLState()))
+                        .matches()) {
+                    throw failure;
+                }
+                topology.markFailed(address);
+                lastFailure = failure;
+            }
+        }
+        throw requireNonNull(lastFailure);
+    }
+
+    private NodeConnection connect(HostAndPort address) throws SQLException {
+        NodeConnection existing = connections.get(address);
+        if (existing != null) {
+            return existing;
+        }
+        String database = URLEncoder.encode(properties.getProperty(PGProperty.PG_DBNAME.getName(), ""), UTF_8);
+        var connection = (BaseConnection) requireNonNull(
+                new org.postgresql.Driver().connect("jdbc:postgresql://" + address + "/" + database, properties));
+        try {
+            for (Invocation setter : settings.values()) {
+                setter.applyTo(connection);
+            }
+            var opened = new NodeConnection(address, connection, token);
+            opened.collectToken();
+            connections.put(address, opened);
+            return opened;
+        } catch (SQLException failure) {
+            connection.close();
+            throw failure;
+        }
+    }
+}

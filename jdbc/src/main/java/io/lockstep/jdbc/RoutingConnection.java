@@ -1,0 +1,57 @@
+package io.lockstep.jdbc;
+
+import com.google.common.reflect.AbstractInvocationHandler;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link Connection} by forwarding to {@link NodeConnections}. */
+final class RoutingConnection extends AbstractInvocationHandler {
+    private final NodeConnections connections;
+    private final Topology topology;
+
+    private RoutingConnection(NodeConnections connections, Topology topology) {
+        this.connections = connections;
+        this.topology = topology;
+    }
+
+    static Connection open(NodeConnections connections, Topology topology) {
+        return Reflection.newProxy(Connection.class, new RoutingConnection(connections, topology));
+    }
+
+    @Override
+    protected @Nullable Object handleInvocation(Object proxy, Method method, @Nullable Object[] arguments)
+            throws SQLException {
+        var call = new Invocation(method, arguments);
+        switch (call.getName()) {
+            case "createStatement", "prepareStatement", "prepareCall" -> {
+                return Reflection.newProxy(
+                        method.getReturnType(), new RoutingStatement((Connection) proxy, connections, topology, call));
+            }
+            case "close", "abort" -> connections.closeAll(call);
+            default -> {
+                if (!call.getName().startsWith("set") || method.getReturnType() != void.class) {
+                    return callPrimary(call);
+                }
+                connections.applySetting(call);
+                // Enabling auto-commit commits the open transaction.
+                connections.getPrimary().collectToken();
+            }
+        }
+        return null;
+    }
+
+    private Object callPrimary(Invocation call) throws SQLException {
+        NodeConnection primary = connections.getPrimary();
+        try {
+            return call.applyTo(primary.connection);
+        } finally {
+            // A pool calls isClosed from other threads.
+            if (!call.getName().equals("isClosed")) {
+                primary.collectToken();
+            }
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package io.lockstep.testing.jdbc;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.testing.process.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class RoutingDriverIT {
+    private static final String READ = "SELECT total FROM totals WHERE account = ?";
+    private static final String WRITE = "INSERT INTO payments VALUES (?, ?, 1)";
+    private static final AtomicLong PAYMENT_IDS = new AtomicLong();
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.start("--view-partitions", "3", "--view-replicas", "2");
+        cluster.execute(
+                "CREATE TABLE payments (id bigint PRIMARY KEY, account bigint, cents bigint)",
+                "CREATE TABLE names (id text PRIMARY KEY)",
+                "CREATE TABLE devices (id uuid PRIMARY KEY)",
+                "CREATE MATERIALIZED VIEW totals AS SELECT account, sum(cents) AS total FROM payments GROUP BY account");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void sendsStatementsToTheNodeThatTheServerNames() throws SQLException {
+        Map<String, List<Object>> keysByTable = Map.of(
+                "payments", List.of(0L, -1L, -256L, -257L, 255, 256, (short) 7, Long.MAX_VALUE, Long.MIN_VALUE),
+                "names", List.of("", "ada", "größe", "grace", "alan"),
+                "devices",
+                        LongStream.range(0, 5)
+                                .<Object>mapToObj(i -> new UUID(i, -i))
+                                .toList());
+        try (Connection routed = connect("");
+                Connection plain = cluster.connect(0)) {
+            for (Map.Entry<String, List<Object>> table : keysByTable.entrySet()) {
+                for (Object key : table.getValue()) {
+                    assertRoutedToLeader(routed, plain, table.getKey(), key);
+                }
+            }
+        }
+    }
+
+    @Test
+    void connectionsReadEachOthersWrites() throws SQLException {
+        try (Connection writer = connect("");
+                Connection reader = connect("")) {
+            for (int count = 1; count <= 200; count++) {
+                writer.setAutoCommit(count % 2 == 0);
+                addPayment(writer, 1);
+                writer.setAutoCommit(true);
+                assertThat(queryLong(reader, READ, 1L)).isEqualTo(count);
+            }
+        }
+    }
+
+    @Test
+    void unsharedTokenStillFollowsItsConnectionAcrossNodes() throws SQLException {
+        try (Connection connection = connect("&shareToken=false");
+                Statement statement = connection.createStatement()) {
+            for (int count = 1; count <= 100; count++) {
+                addPayment(connection, 2);
+                ResultSet rows = statement.executeQuery("SELECT total FROM totals WHERE account = 2");
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getLong(1)).isEqualTo(count);
+            }
+        }
+    }
+
+    @Test
+    void keepsTransactionsBatchesAndSessionStateOnOneNode() throws SQLException {
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement();
+                PreparedStatement batch = connection.prepareStatement(WRITE)) {
+            addPayment(connection, 3);
+            for (int i = 0; i < 10; i++) {
+                statement.execute("BEGIN");
+                addPayment(connection, 3);
+                statement.execute("ROLLBACK");
+            }
+            statement.execute("/* batch */ SET lockstep.atomicity = 'per_key'");
+            for (int i = 0; i < 10; i++) {
+                batch.setLong(1, PAYMENT_IDS.incrementAndGet());
+                batch.setLong(2, 3);
+                batch.addBatch();
+            }
+            assertThat(batch.executeBatch()).hasSize(10);
+            assertThat(queryLong(connection, READ, 3L)).isEqualTo(11);
+            Set<String> urls = new HashSet<>();
+            for (long key = 0; key < 30; key++) {
+                urls.add(findExecutingUrl(connection, READ, key));
+            }
+            assertThat(urls).hasSize(1);
+        }
+    }
+
+    @Test
+    void readsSurviveTheLossOfThePrimaryNode() throws Exception {
+        try (Connection connection = connect("");
+                PreparedStatement read = connection.prepareStatement(READ)) {
+            for (long account = 100; account < 130; account++) {
+                addPayment(connection, account);
+                assertThat(queryLong(connection, READ, account)).isEqualTo(1);
+            }
+            String primaryUrl = connection.getMetaData().getURL();
+            cluster.killNode(IntStream.range(0, 3)
+                    .filter(nodeId -> primaryUrl.contains(":" + cluster.getSqlPort(nodeId) + "/"))
+                    .findFirst()
+                    .orElseThrow());
+            for (long account = 100; account < 130; account++) {
+                read.setLong(1, account);
+                assertThat(read.executeQuery().next()).isTrue();
+            }
+            addPayment(connection, 100);
+            assertThat(queryLong(connection, READ, 100L)).isEqualTo(2);
+        } finally {
+            cluster.startStoppedNodes();
+        }
+    }
+
+    /** Leaders move, and the driver caches node states for some seconds, so each attempt fetches a route for new SQL. */
+    private static void assertRoutedToLeader(Connection routed, Connection plain, String table, Object key)
+            throws SQLException {
+        long deadlineNanos = System.nanoTime() + SECONDS.toNanos(30);
+        while (true) {
+            String sql = "SELECT id AS c" + PAYMENT_IDS.incrementAndGet() + " FROM " + table + " WHERE id = ?";
+            findExecutingUrl(routed, sql, key);
+            int leaderId = (int) queryLong(
+                    plain, "SELECT leader_node_id FROM lockstep.shards WHERE shard_id = lockstep.shard_of(?)", key);
+            if (findExecutingUrl(routed, sql, key).contains(":" + cluster.getSqlPort(leaderId) + "/")) {
+                return;
+            }
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("timeout for routing key %s to node %s", key, leaderId)
+                    .isPositive();
+        }
+    }
+
+    private static Connection connect(String options) throws SQLException {
+        return DriverManager.getConnection(
+                cluster.getJdbcUrl(0, 1, 2).replace("jdbc:postgresql:", "jdbc:lockstep:") + options);
+    }
+
+    private static void addPayment(Connection connection, long account) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(WRITE)) {
+            statement.setLong(1, PAYMENT_IDS.incrementAndGet());
+            statement.setLong(2, account);
+            assertThat(statement.executeUpdate()).isEqualTo(1);
+        }
+    }
+
+    private static long queryLong(Connection connection, String sql, Object key) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setObject(1, key);
+            ResultSet rows = statement.executeQuery();
+            return rows.next() ? rows.getLong(1) : 0;
+        }
+    }
+
+    private static String findExecutingUrl(Connection connection, String sql, Object key) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setObject(1, key);
+            return statement
+                    .executeQuery()
+                    .getStatement()
+                    .getConnection()
+                    .getMetaData()
+                    .getURL();
+        }
+    }
+}
