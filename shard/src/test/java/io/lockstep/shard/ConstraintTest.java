@@ -103,6 +103,20 @@ class ConstraintTest {
     }
 
     @Test
+    void detectsDuplicatesInsertedBeforeAndAfterKeyFilterIsBuilt() {
+        ShardPlan insert = cluster.prepare("INSERT INTO orders VALUES (1, $1) ON CONFLICT DO NOTHING")
+                .plan();
+        for (long lastId = 201; lastId < 2000; lastId += 200) {
+            RowBatch batch = new RowBatch();
+            LongStream.rangeClosed(1, lastId).forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
+            ShardResult result = cluster.await(callback ->
+                    cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
+            assertThat(result.statements().getFirst().rowCount()).isEqualTo(200);
+            cluster.simulation.runFor(Duration.ofSeconds(3));
+        }
+    }
+
+    @Test
     void updatesOnConflict() {
         String upsert =
                 "INSERT INTO customers VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET balance = customers.balance + excluded.balance WHERE customers.balance < 15 RETURNING balance";
@@ -126,5 +140,11 @@ class ConstraintTest {
         cluster.commit(1, "INSERT INTO orders VALUES (1, 996)");
         assertThat(cluster.query(1, "SELECT id FROM orders WHERE customer = 1 ORDER BY id DESC LIMIT 3 OFFSET 1"))
                 .containsExactly("[997]", "[996]", "[995]");
+        assertThat(cluster.query(1, "SELECT id FROM orders WHERE customer = 1 ORDER BY code, id DESC LIMIT 2 OFFSET 1"))
+                .containsExactly("[999]", "[997]");
+        cluster.commit(1, "DELETE FROM orders WHERE customer = 1", "DELETE FROM customers WHERE id = 1");
+        ShardResult orphans = cluster.await(
+                callback -> cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
+        assertThat(orphans.error().sqlState()).isEqualTo("23503");
     }
 }

@@ -69,9 +69,15 @@ final class ShardCluster {
     private final long[] terms = new long[SHARD_COUNT];
     private final long[] indexes = new long[SHARD_COUNT];
     private final int[] leaderIds = new int[SHARD_COUNT];
+    private final int memoryBytes;
     private Catalog catalog = Catalog.EMPTY;
 
     ShardCluster(long seed, String... schema) {
+        this(seed, 16 << 20, schema);
+    }
+
+    ShardCluster(long seed, int memoryBytes, String... schema) {
+        this.memoryBytes = memoryBytes;
         simulation = new Simulation(seed);
         view = new MutableClusterView(createMetadata(), Cut.createEmpty(SHARD_COUNT));
         clientRuntime = simulation.node(CLIENT_NODE_ID).start();
@@ -101,7 +107,7 @@ final class ShardCluster {
                         storeDecorator.apply(simulation.node(nodeId).stateStores()),
                         view,
                         new PositionRecorder(nodeId),
-                        16 << 20));
+                        memoryBytes));
     }
 
     void awaitCaughtUp() {

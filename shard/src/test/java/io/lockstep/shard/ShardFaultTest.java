@@ -29,6 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Runs transactions that each increment a counter and record an event, under crashes and an unreliable network. */
 class ShardFaultTest {
     private static final int KEY_COUNT = 6;
+    /** Small enough that stores are written and flushed between the crashes. */
+    private static final int MEMORY_BYTES = 128 << 10;
 
     private final Set<Long> acknowledgedIds = new HashSet<>();
     private final Set<Long> refusedIds = new HashSet<>();
@@ -47,6 +49,7 @@ class ShardFaultTest {
     void appliesAndStreamsEachAcknowledgedTransactionExactlyOnce(long seed) {
         cluster = new ShardCluster(
                 seed,
+                MEMORY_BYTES,
                 "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint)",
                 "CREATE TABLE events (counter bigint, id bigint, PRIMARY KEY (counter, id))");
         increment = cluster.prepare(

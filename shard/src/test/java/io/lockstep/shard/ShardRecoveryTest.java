@@ -52,7 +52,7 @@ class ShardRecoveryTest {
         for (int round = 0; round < 200; round++) {
             cluster.commit(1, "UPDATE counters SET total = total + 1, padding = repeat('x', 100000) WHERE id = 1");
         }
-        simulation.runFor(Duration.ofSeconds(30));
+        simulation.runFor(Duration.ofSeconds(70));
         ChangeSubscription subscription = new ChangeStreamClient(cluster.clientRuntime, 0, cluster.view, () -> {})
                 .subscribe(ShardCluster.getShardId(1), 0, 1000);
         simulation.runUntil(subscription::isTruncated, Duration.ofSeconds(10));
@@ -69,7 +69,7 @@ class ShardRecoveryTest {
 
     @Test
     void replacesCorruptStore() {
-        simulation.runFor(Duration.ofSeconds(20));
+        simulation.runFor(Duration.ofSeconds(70));
         simulation.node(0).crash();
         cluster.startNode(0, CorruptFirstGeneration::new);
         cluster.awaitCaughtUp();

@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import com.google.common.math.LongMath;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
@@ -11,7 +12,7 @@ import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class QueryRunner implements CompiledPlan.Runner {
         if (maxRowCount == 0) {
             return;
         }
-        findInOrder(context, row -> {
+        findInOrder(context, LongMath.saturatedSubtract(maxRowCount, rowNumber[0]), row -> {
             if (++rowNumber[0] > 0) {
                 context.countRow();
                 context.addResultRow(outputs, row.values());
@@ -55,24 +56,35 @@ final class QueryRunner implements CompiledPlan.Runner {
         });
     }
 
-    private void findInOrder(StatementContext context, Predicate<TableRow> visitor) {
+    private void findInOrder(StatementContext context, long neededRowCount, Predicate<TableRow> visitor) {
         if (finder.isOrdered(context)) {
             finder.find(context, visitor);
             return;
         }
-        Map<byte[], TableRow> sorted = new TreeMap<>(Arrays::compareUnsigned);
-        for (TableRow row : finder.findAll(context)) {
-            ByteWriter sortKey = new ByteWriter();
-            order.forEach(key ->
-                    KeyCodec.writeValue(sortKey, row.values()[key.column()], key.descending(), key.nullsFirst()));
-            sortKey.writeBytes(row.key().bytes());
-            sorted.put(sortKey.toByteArray(), row);
-        }
+        NavigableMap<byte[], TableRow> sorted = new TreeMap<>(Arrays::compareUnsigned);
+        long[] sortedBytes = {0};
+        finder.find(context, row -> {
+            sorted.put(encodeSortKey(row), row);
+            sortedBytes[0] += row.estimateBytes();
+            if (sorted.size() > neededRowCount) {
+                sortedBytes[0] -= sorted.pollLastEntry().getValue().estimateBytes();
+            }
+            SizeLimit.RESULT.check(sortedBytes[0]);
+            return true;
+        });
         for (TableRow row : sorted.values()) {
             if (!visitor.test(row)) {
                 return;
             }
         }
+    }
+
+    private byte[] encodeSortKey(TableRow row) {
+        ByteWriter sortKey = new ByteWriter();
+        order.forEach(
+                key -> KeyCodec.writeValue(sortKey, row.values()[key.column()], key.descending(), key.nullsFirst()));
+        sortKey.writeBytes(row.key().bytes());
+        return sortKey.toByteArray();
     }
 
     private static long evaluateCount(

@@ -24,7 +24,6 @@ final class RowWriter {
     private final List<AddedChild> addedChildren = new ArrayList<>();
     private final List<RemovedParent> cascadingParents = new ArrayList<>();
     private final List<RemovedParent> restrictingParents = new ArrayList<>();
-    private @Nullable ByteKey lastFoundParentKey;
 
     RowWriter(StatementContext context) {
         this.context = context;
@@ -124,9 +123,7 @@ final class RowWriter {
                             key,
                             () -> ConstraintErrors.createMissingParent(reference, childRow, context)
                                     .error()));
-        } else if (key.equals(lastFoundParentKey) || context.rows().get(key) != null) {
-            lastFoundParentKey = key;
-        } else {
+        } else if (!context.rows().contains(key)) {
             throw ConstraintErrors.createMissingParent(reference, childRow, context);
         }
     }

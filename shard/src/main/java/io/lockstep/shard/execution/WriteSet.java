@@ -91,6 +91,12 @@ public final class WriteSet {
             }
 
             @Override
+            public boolean contains(ByteKey key) {
+                Change change = changes.get(key.bytes());
+                return change != null ? change.after() != null : base.contains(key);
+            }
+
+            @Override
             public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
                 OverlayScan.run(base::scan, changes, Change::after, from, to, reverse, visitor);
             }

@@ -33,8 +33,7 @@ final class LeaderLog {
         this.services = services;
         this.group = group;
         this.state = state;
-        this.rows =
-                new LeaderRows(services.store.data(), state, services.readBudget, services::getRowCacheBytesPerLeader);
+        this.rows = new LeaderRows(services, state);
         this.catalogVersion = state.catalogVersion();
     }
 
@@ -89,19 +88,20 @@ final class LeaderLog {
         LeaderRows.Frozen frozen = rows.freeze();
         services.offLoopCounter.increment();
         services.offLoopRequestCount++;
-        services.loop.runBlocking(
-                () -> {
-                    try (frozen) {
-                        return reader.test(frozen);
-                    }
-                },
-                _ -> {
-                    services.offLoopRequestCount--;
-                    if (!closed) {
-                        onFinished.run();
-                    }
-                },
-                services.store::haltOnFailure);
+        services.store
+                .statementReads()
+                .submit(
+                        () -> {
+                            try (frozen) {
+                                return reader.test(frozen);
+                            }
+                        },
+                        _ -> {
+                            services.offLoopRequestCount--;
+                            if (!closed) {
+                                onFinished.run();
+                            }
+                        });
     }
 
     private boolean readOnLoop(Predicate<RowSource> reader) {

@@ -22,18 +22,37 @@ final class LeaderRows implements RowSource {
     private final StateStore store;
     private final ReadBudget budget;
     private final LongSupplier maxCacheBytes;
+    private final TableKeyFilters keyFilters;
     private final RecentWrites recentWrites = new RecentWrites();
     /** Least recently used first. It holds no key of {@link #recentWrites}. */
     private final Object2ObjectLinkedOpenHashMap<ByteKey, byte[]> cache = new Object2ObjectLinkedOpenHashMap<>();
 
     private long cacheBytes;
+    private @Nullable KnownRows knownRows;
 
     /** The rows at one instant, for use by one other thread. */
-    record Frozen(RecentWrites recentWrites, StateSnapshot snapshot) implements RowSource, AutoCloseable {
+    record Frozen(
+            RecentWrites recentWrites, TableKeyFilters.Complete keyFilters, KnownRows knownRows, StateSnapshot snapshot)
+            implements RowSource, AutoCloseable {
         @Override
         public byte @Nullable [] get(ByteKey key) {
+            if (keyFilters.provesAbsent(key)) {
+                return null;
+            }
             Version version = recentWrites.get(key);
             return version != null ? version.value() : snapshot.get(key.bytes());
+        }
+
+        @Override
+        public boolean contains(ByteKey key) {
+            if (knownRows.contains(key)) {
+                return true;
+            }
+            boolean exists = get(key) != null;
+            if (exists) {
+                knownRows.add(key);
+            }
+            return exists;
         }
 
         @Override
@@ -47,10 +66,11 @@ final class LeaderRows implements RowSource {
         }
     }
 
-    LeaderRows(StateStore store, ReplicaState state, ReadBudget budget, LongSupplier maxCacheBytes) {
-        this.store = store;
-        this.budget = budget;
-        this.maxCacheBytes = maxCacheBytes;
+    LeaderRows(LeaderServices services, ReplicaState state) {
+        this.store = services.store.data();
+        this.budget = services.readBudget;
+        this.maxCacheBytes = services::getCacheBytesPerLeader;
+        this.keyFilters = new TableKeyFilters(state.shardId(), services, this::freeze);
         for (LogEntry entry : state.listUnwrittenEntries()) {
             RowChangeCursor change = new RowChangeCursor(entry.payload());
             while (change.nextIncludingIndexEntries()) {
@@ -63,6 +83,9 @@ final class LeaderRows implements RowSource {
 
     @Override
     public byte @Nullable [] get(ByteKey key) {
+        if (keyFilters.getComplete().provesAbsent(key)) {
+            return null;
+        }
         Version version = recentWrites.get(key);
         if (version != null) {
             return version.value();
@@ -89,7 +112,10 @@ final class LeaderRows implements RowSource {
     }
 
     Frozen freeze() {
-        return new Frozen(recentWrites.copy(), store.openSnapshot());
+        if (knownRows == null) {
+            knownRows = new KnownRows(maxCacheBytes.getAsLong() / 2);
+        }
+        return new Frozen(recentWrites.copy(), keyFilters.getComplete(), knownRows, store.openSnapshot());
     }
 
     /** Returns the index of the last write of {@code key} if it is recent, and otherwise {@code defaultIndex}. */
@@ -101,6 +127,13 @@ final class LeaderRows implements RowSource {
     void addProposal(long index, WriteSet writeSet) {
         for (WriteSet.Change change : writeSet.listChanges()) {
             recentWrites.put(change.key(), new Version(index, change.after(), change.before() != null));
+            if (change.before() == null
+                    && !StorageKeys.isIndexEntry(change.key().bytes())) {
+                keyFilters.onInserted(change.key());
+            }
+            if (change.after() == null) {
+                knownRows = null;
+            }
             byte[] cached = change.before() == null ? null : cache.remove(change.key());
             if (cached != null) {
                 cacheBytes -= computeWeight(change.key(), cached);

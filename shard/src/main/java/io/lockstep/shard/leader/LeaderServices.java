@@ -33,7 +33,7 @@ public final class LeaderServices {
     private final BooleanSupplier hasWriteCapacity;
     private final long memoryBytes;
 
-    /** @param memoryBytes the budget for row caches (half), the reference cache and active requests (a quarter each) */
+    /** Row caches, key filters, the reference cache and active requests each get a quarter of {@code memoryBytes}. */
     public LeaderServices(
             NodeRuntime runtime,
             Endpoint endpoint,
@@ -55,8 +55,9 @@ public final class LeaderServices {
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
     }
 
-    long getRowCacheBytesPerLeader() {
-        return memoryBytes / 2 / Math.max(1, leaderCount);
+    /** Returns the limit for one leader's row cache, and separately for its key filters. */
+    long getCacheBytesPerLeader() {
+        return memoryBytes / 4 / Math.max(1, leaderCount);
     }
 
     /** Returns the limit for the write sets of all interactive transactions, which admits one of the largest size. */

@@ -2,6 +2,7 @@ package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.replication.ReplicatedGroup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +69,14 @@ public final class ResponseCache {
         return completeAfterIndex;
     }
 
-    ClientRequests getClient(long clientId, long lastIndex) {
+    ClientRequests getClient(long clientId, ReplicatedGroup group) {
         ClientRequests client = clients.getAndMoveToLast(clientId);
         if (client == null) {
             client = new ClientRequests();
             clients.put(clientId, client);
             if (clients.size() > MAX_CLIENT_COUNT) {
                 clients.removeFirst();
-                completeAfterIndex = lastIndex;
+                completeAfterIndex = group.lastPosition().index();
             }
         }
         return client;

@@ -51,8 +51,7 @@ public final class ShardLeader {
     }
 
     public void onRequest(Address sender, Request message) {
-        ResponseCache.ClientRequests client =
-                responses.getClient(message.clientId(), group.lastPosition().index());
+        ResponseCache.ClientRequests client = responses.getClient(message.clientId(), group);
         if (!client.start(message)) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {

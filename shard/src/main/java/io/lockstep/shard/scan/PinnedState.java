@@ -114,14 +114,11 @@ final class PinnedState {
         } else {
             runningScanCount++;
             StateSnapshot source = requireNonNull(snapshot);
-            loop.runBlocking(
-                    () -> readPage(source, request),
-                    page -> {
-                        runningScanCount--;
-                        releaseIfUnused();
-                        responder.accept(page);
-                    },
-                    store::haltOnFailure);
+            store.scanReads().submit(() -> readPage(source, request), page -> {
+                runningScanCount--;
+                releaseIfUnused();
+                responder.accept(page);
+            });
         }
     }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaState {
     private static final int FORMAT_VERSION = 1;
+    private static final int HISTORY_BATCH_SIZE = 64;
     private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
 
     record Header(int formatVersion, LogPosition appliedPosition, long catalogVersion, long forgottenThroughIndex) {}
@@ -56,6 +57,8 @@ public final class ReplicaState {
     private final List<LogEntry> unwrittenEntries = new ArrayList<>();
     /** How many of {@link #unwrittenEntries} belong to deltas that are being written. */
     private int capturedEntryCount;
+    /** How many of the last {@link #unwrittenEntries} are not in {@link #history} yet. */
+    private int unrecordedEntryCount;
 
     private LogPosition appliedPosition = LogPosition.ZERO;
     private long writtenIndex;
@@ -109,7 +112,16 @@ public final class ReplicaState {
     }
 
     public RequestHistory history() {
+        updateHistory();
         return history;
+    }
+
+    /** Works in batches because the history of one shard among many has usually left the CPU cache. */
+    private void updateHistory() {
+        for (; unrecordedEntryCount > 0; unrecordedEntryCount--) {
+            LogEntry entry = unwrittenEntries.get(unwrittenEntries.size() - unrecordedEntryCount);
+            history.add(entry.index(), EntryFormat.copyRequestRecord(entry.payload()));
+        }
     }
 
     /** Returns the applied transactions after {@link #writtenIndex}. */
@@ -125,14 +137,17 @@ public final class ReplicaState {
                 appliedPosition.index());
         appliedPosition = entry.position();
         if (EntryFormat.isTransaction(entry.payload())) {
-            history.add(entry.index(), EntryFormat.copyRequestRecord(entry.payload()));
             unwrittenEntries.add(entry);
+            if (++unrecordedEntryCount == HISTORY_BATCH_SIZE) {
+                updateHistory();
+            }
         } else if (EntryFormat.isCatalogVersion(entry.payload())) {
             catalogVersion = EntryFormat.decodeCatalogVersion(entry.payload());
         }
     }
 
     Delta captureDelta() {
+        updateHistory();
         List<KeyValue> writes = new ArrayList<>();
         Header header = new Header(FORMAT_VERSION, appliedPosition, catalogVersion, history.forgottenThroughIndex());
         writes.add(new KeyValue(StorageKeys.forHeader(shardId), HEADER_CODEC.encode(header)));

@@ -1,5 +1,6 @@
 package io.lockstep.shard.state;
 
+import io.lockstep.protocol.Service;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.storage.KeyCodec;
@@ -26,6 +27,8 @@ public final class ShardStore implements AutoCloseable {
     private final Map<Integer, ReplicaState> loadedStates = new TreeMap<>();
     private int generation;
     private final StateStore data;
+    private final ReadQueue statementReads;
+    private final ReadQueue scanReads;
 
     /** Opens the newest generation and loads its replicas. Blocks. */
     public ShardStore(NodeRuntime runtime, StateStoreFactory factory) {
@@ -33,6 +36,8 @@ public final class ShardStore implements AutoCloseable {
         this.factory = factory;
         this.generation = listGenerations().max().orElse(1);
         this.data = openOrReplace();
+        this.statementReads = new ReadQueue(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
+        this.scanReads = new ReadQueue(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
     }
 
     private StateStore openOrReplace() {
@@ -83,6 +88,15 @@ public final class ShardStore implements AutoCloseable {
 
     public StateStore data() {
         return data;
+    }
+
+    public ReadQueue statementReads() {
+        return statementReads;
+    }
+
+    /** Returns the queue for table scans, which must not delay statements. */
+    public ReadQueue scanReads() {
+        return scanReads;
     }
 
     /** Returns the shards that were found at start-up and have not been taken. */

@@ -1,8 +1,8 @@
 package io.lockstep.shard.state;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
@@ -14,15 +14,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes applied entries behind to the store, and makes them durable every few seconds. All modifications of the store
+ * Writes applied entries behind to the store, and periodically makes them durable. All modifications of the store
  * run off the loop, one at a time, in the order of submission.
  */
 public final class StateWriter {
-    private static final long WRITE_DELAY_NANOS = MILLISECONDS.toNanos(500);
-    private static final long FLUSH_DELAY_NANOS = SECONDS.toNanos(10);
+    private static final long WRITE_DELAY_NANOS = SECONDS.toNanos(2);
+    /** Every few flushes, however small, cause a compaction that rewrites a whole level. */
+    private static final long FLUSH_DELAY_NANOS = SECONDS.toNanos(60);
+
     private static final long MAX_BATCH_BYTES = 4 << 20;
+    /** Bounds the log that a restart replays. */
+    private static final long MAX_UNFLUSHED_BYTES = 96 << 20;
 
     /** Observes one replica's state reaching the store. */
     public interface Listener {
@@ -41,7 +46,9 @@ public final class StateWriter {
     private long dirtyBytes;
     private long writingBytes;
     private boolean writeScheduled;
-    private boolean flushScheduled;
+    private long unflushedBytes;
+    private @Nullable Cancellable flushTimer;
+    private boolean flushing;
 
     public StateWriter(EventLoop loop, ShardStore store, long maxBacklogBytes, Listener listener) {
         this.loop = loop;
@@ -130,6 +137,7 @@ public final class StateWriter {
         writingBytes += byteCount;
         submitBatch(batch -> deltas.forEach(delta -> delta.addTo(batch)), () -> {
             writingBytes -= byteCount;
+            unflushedBytes += byteCount;
             for (int index = 0; index < states.size(); index++) {
                 ReplicaState state = states.get(index);
                 state.markWritten(deltas.get(index));
@@ -142,13 +150,23 @@ public final class StateWriter {
     }
 
     private void scheduleFlush() {
-        if (!flushScheduled && !unflushedStates.isEmpty()) {
-            flushScheduled = true;
-            loop.schedule(FLUSH_DELAY_NANOS, this::flush);
+        if (flushing || unflushedStates.isEmpty()) {
+            return;
+        }
+        if (unflushedBytes >= Math.min(MAX_UNFLUSHED_BYTES, 4 * maxBacklogBytes)) {
+            flush();
+        } else if (flushTimer == null) {
+            flushTimer = loop.schedule(FLUSH_DELAY_NANOS, this::flush);
         }
     }
 
     private void flush() {
+        if (flushTimer != null) {
+            flushTimer.cancel();
+            flushTimer = null;
+        }
+        flushing = true;
+        unflushedBytes = 0;
         List<Runnable> notifications = new ArrayList<>();
         for (ReplicaState state : unflushedStates.values()) {
             long writtenIndex = state.writtenIndex();
@@ -162,7 +180,7 @@ public final class StateWriter {
                 },
                 _ -> {
                     notifications.forEach(Runnable::run);
-                    flushScheduled = false;
+                    flushing = false;
                     scheduleFlush();
                 },
                 store::haltOnFailure);
