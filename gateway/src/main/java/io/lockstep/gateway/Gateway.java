@@ -7,6 +7,7 @@ import io.lockstep.gateway.session.GatewayMetrics;
 import io.lockstep.gateway.session.Lane;
 import io.lockstep.gateway.session.NodeResources;
 import io.lockstep.gateway.session.SequenceCache;
+import io.lockstep.gateway.session.TokenReporter;
 import io.lockstep.pgwire.BufferPool;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.pgwire.ScramVerifier;
@@ -112,6 +113,7 @@ public final class Gateway {
                 viewClients.apply(lane),
                 new AuditClient(runtime, lane, cluster),
                 new CutWaiters(cluster, loop),
+                new TokenReporter(),
                 resources);
     }
 }

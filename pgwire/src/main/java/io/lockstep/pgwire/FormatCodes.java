@@ -42,7 +42,7 @@ public final class FormatCodes {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof FormatCodes codes && Arrays.equals(binaryFlags, codes.binaryFlags);
+        return this == other || (other instanceof FormatCodes codes && Arrays.equals(binaryFlags, codes.binaryFlags));
     }
 
     @Override

@@ -46,6 +46,8 @@ public final class PageRead {
     private long metadataVersion = -1;
     private @Nullable IndexAccess access;
     private boolean isForwarded;
+    private @Nullable PreparedRead lastRead;
+    private FormatCodes lastFormats = FormatCodes.TEXT;
 
     private PageRead(ScanQuery query, long catalogVersion) {
         this.query = query;
@@ -173,6 +175,7 @@ public final class PageRead {
                 || access == null
                 || best.dataflow().id() != access.dataflow().id()) {
             preparedReads.clear();
+            lastRead = null;
         }
         access = best != null && isSingleRange(best) ? best : null;
         isForwarded = access != null
@@ -189,6 +192,9 @@ public final class PageRead {
 
     /** A statement is compiled for one time zone, so only the formats vary. */
     private PreparedRead prepareRead(Session session, IndexAccess index, FormatCodes formats) {
+        if (lastRead != null && formats.equals(lastFormats)) {
+            return lastRead;
+        }
         PreparedRead read = preparedReads.get(formats);
         if (read == null) {
             if (preparedReads.size() == MAX_CACHED_ENCODINGS) {
@@ -202,6 +208,8 @@ public final class PageRead {
             read = session.lane().views().prepare(new ReadShape(index.dataflow().id(), columns, encoding));
             preparedReads.put(formats, read);
         }
+        lastRead = read;
+        lastFormats = formats;
         return read;
     }
 }

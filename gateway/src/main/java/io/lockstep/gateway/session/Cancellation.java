@@ -3,16 +3,15 @@ package io.lockstep.gateway.session;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Interrupts the running statement of a session: on a cancel request, a statement timeout or a disconnect. */
 public final class Cancellation {
-    private final Set<Runnable> listeners = new LinkedHashSet<>();
+    private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable SqlError reason;
 
     public void cancel(SqlError error) {

@@ -19,13 +19,15 @@ public final class GatewayMetrics {
 
     /** Counts all operations of one kind, and times a random sample because timing costs as much as a read. */
     public static final class OperationMeter {
-        private static final int SAMPLING_MASK = 31;
+
         private static final long NOT_SAMPLED = Long.MIN_VALUE;
 
         private final LongAdder count = new LongAdder();
         private final Timer latency;
+        private final int samplingMask;
 
-        private OperationMeter(MeterRegistry registry, String name) {
+        private OperationMeter(MeterRegistry registry, String name, int samplingInterval) {
+            samplingMask = samplingInterval - 1;
             FunctionCounter.builder(name + "s", count, LongAdder::sum).register(registry);
             latency = Timer.builder(name + ".latency")
                     .serviceLevelObjectives(LATENCY_BUCKETS)
@@ -36,7 +38,7 @@ public final class GatewayMetrics {
 
         /** Returns the value to pass to {@link #finish}. */
         public long start(EventLoop loop) {
-            return (loop.random().nextInt() & SAMPLING_MASK) == 0 ? loop.nowNanos() : NOT_SAMPLED;
+            return ((loop.random().nextInt() & samplingMask) == 0) ? loop.nowNanos() : NOT_SAMPLED;
         }
 
         public void finish(EventLoop loop, long startNanos) {
@@ -54,9 +56,9 @@ public final class GatewayMetrics {
 
     public GatewayMetrics(MeterRegistry registry) {
         this.registry = registry;
-        reads = new OperationMeter(registry, "lockstep.gateway.read");
-        writes = new OperationMeter(registry, "lockstep.gateway.write");
-        admissionWaits = new OperationMeter(registry, "lockstep.gateway.admission.wait");
+        reads = new OperationMeter(registry, "lockstep.gateway.read", 256);
+        writes = new OperationMeter(registry, "lockstep.gateway.write", 32);
+        admissionWaits = new OperationMeter(registry, "lockstep.gateway.admission.wait", 32);
     }
 
     public OperationMeter reads() {

@@ -21,4 +21,5 @@ public record Lane(
         ViewClient views,
         AuditClient audits,
         CutWaiters cutWaiters,
+        TokenReporter tokenReporter,
         NodeResources resources) {}

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * session's state, and a rollback never lowers its token.
  */
 public final class SessionParameters {
-    private static final String TOKEN = "lockstep.token";
+
     private static final String READ_POSITIONS = "lockstep.read_positions";
 
     /** The values in effect, and those that remain after a commit discards SET LOCAL. */
@@ -56,7 +56,7 @@ public final class SessionParameters {
     /** Sets a parameter, or resets it if {@code value} is null. */
     public void set(String name, @Nullable String value, boolean isLocal) {
         switch (Ascii.toLowerCase(name)) {
-            case TOKEN -> session.token().merge(Objects.requireNonNullElse(value, ""), false);
+            case TokenReporter.PARAMETER_NAME -> session.token().merge(Objects.requireNonNullElse(value, ""), false);
             case "lockstep.session" -> session.token().merge(Objects.requireNonNullElse(value, ""), true);
             case "transaction_isolation" ->
                 session.transaction()
@@ -120,7 +120,7 @@ public final class SessionParameters {
     public @Nullable String find(String name) {
         SessionToken token = session.token();
         return switch (Ascii.toLowerCase(name)) {
-            case TOKEN, "lockstep.session" -> token.encode();
+            case TokenReporter.PARAMETER_NAME, "lockstep.session" -> token.encode();
             case "lockstep.read_cut" -> token.lastReadCut() == Token.NO_CUT ? "" : Long.toString(token.lastReadCut());
             case READ_POSITIONS ->
                 token.lastReadCut() == Token.NO_CUT
@@ -152,9 +152,7 @@ public final class SessionParameters {
             }
             reported = current;
         }
-        if (session.token().pollChanged()) {
-            BackendMessages.writeParameterStatus(out, TOKEN, session.token().encode());
-        }
+        session.token().reportChange(out);
     }
 
     Settings current() {

@@ -5,6 +5,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlState;
 import java.util.concurrent.CompletableFuture;
 
@@ -105,9 +106,10 @@ public final class SessionToken {
                 .thenAccept(_ -> {});
     }
 
-    /** Returns whether the token has changed since the last call. */
-    public boolean pollChanged() {
-        return token.pollChanged();
+    void reportChange(ByteWriter out) {
+        if (token.pollChanged()) {
+            lane.tokenReporter().writeStatus(out, token, cluster.metadata().clusterId());
+        }
     }
 
     public String encode() {
@@ -139,6 +141,10 @@ public final class SessionToken {
 
     private CompletableFuture<Void> awaitPositions(int exemptShardId) {
         if (token.positionCount() == 0) {
+            return Futures.DONE;
+        }
+        if (findUncoveredPosition(cluster.latestCut(), exemptShardId) < 0) {
+            token.compact(this::findFirstCoveringCut);
             return Futures.DONE;
         }
         return session.awaitCut(

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.session;
 
-import com.google.common.collect.Lists;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
@@ -116,7 +115,7 @@ final class WriteSet {
         if (participants.isEmpty()) {
             return Futures.DONE;
         }
-        List<Participant> all = List.copyOf(participants.values());
+        List<Participant> all = new ArrayList<>(participants.values());
         Participant first = all.getFirst();
         CompletableFuture<Void> admission = all.size() == 1 && !first.hasWrites
                 ? Futures.DONE
@@ -179,7 +178,10 @@ final class WriteSet {
         if (participant.error != null) {
             return Futures.DONE;
         }
-        List<ShardStatement> statements = List.copyOf(Lists.transform(participant.unsentCalls, ShardCall::statement));
+        List<ShardStatement> statements = new ArrayList<>(participant.unsentCalls.size());
+        for (ShardCall call : participant.unsentCalls) {
+            statements.add(call.statement());
+        }
         CompletableFuture<ShardResult> reply = new CompletableFuture<>();
         if (commits) {
             participant.transaction.commit(statements, session.createStatementOptions(), reply::complete);

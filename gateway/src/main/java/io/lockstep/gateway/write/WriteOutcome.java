@@ -1,6 +1,7 @@
 package io.lockstep.gateway.write;
 
 import io.lockstep.gateway.session.ShardCall;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,8 +28,10 @@ public record WriteOutcome(List<ShardCall> calls, long bulkRowCount) {
     }
 
     public List<Object[]> decodeReturnedRows() {
-        return calls.stream()
-                .flatMap(call -> call.getResult().decodeRows().stream())
-                .toList();
+        List<Object[]> rows = new ArrayList<>(calls.size());
+        for (ShardCall call : calls) {
+            rows.addAll(call.getResult().decodeRows());
+        }
+        return rows;
     }
 }

@@ -1,0 +1,31 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.gateway.token.Token;
+import io.lockstep.pgwire.BackendMessages;
+import io.lockstep.runtime.codec.ByteWriter;
+
+/**
+ * Writes the ParameterStatus of tokens. Under load nearly every read changes its session's token to the same recent
+ * cut, so the sessions of one event loop share the last message.
+ */
+public final class TokenReporter {
+    static final String PARAMETER_NAME = "lockstep.token";
+
+    private final ByteWriter cachedMessage = new ByteWriter();
+    private long cachedClusterId;
+    private long cachedCut = Token.NO_CUT;
+
+    void writeStatus(ByteWriter out, Token token, long clusterId) {
+        if (token.positionCount() > 0) {
+            BackendMessages.writeParameterStatus(out, PARAMETER_NAME, token.encode(clusterId));
+            return;
+        }
+        if (token.cut() != cachedCut || clusterId != cachedClusterId) {
+            cachedClusterId = clusterId;
+            cachedCut = token.cut();
+            cachedMessage.reset();
+            BackendMessages.writeParameterStatus(cachedMessage, PARAMETER_NAME, token.encode(clusterId));
+        }
+        out.writeBytes(cachedMessage.array(), 0, cachedMessage.size());
+    }
+}
