@@ -124,10 +124,10 @@ final class RelationAudit {
                     relationName,
                     findings.getMismatchCount(),
                     cut.number());
-        } else if (dataflows.isEmpty() || !dataflows.stream().allMatch(DataflowAudit::coversAllPartitions)) {
+        } else if (!isComplete()) {
             fail(new SqlError(
                             SqlState.CANNOT_CONNECT_NOW,
-                            "a partition of \"" + relationName + "\" has no readable replica at cut " + cut.number())
+                            "not all replicas of \"" + relationName + "\" are readable at cut " + cut.number())
                     .withDetail(findings.getDetail()));
             return;
         }
@@ -139,6 +139,12 @@ final class RelationAudit {
             LOG.warn("Could not record the audit of {}: {}", relationName, error.message());
             onFinished.accept(audit);
         });
+    }
+
+    private boolean isComplete() {
+        return !dataflows.isEmpty()
+                && dataflows.stream().allMatch(DataflowAudit::coversAllPartitions)
+                && (mode == AuditMode.BACKGROUND || listChecks().stream().noneMatch(ReplicaCheck::isIncomplete));
     }
 
     private void fail(SqlError error) {

@@ -1,7 +1,11 @@
 package io.lockstep.audit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
@@ -19,10 +23,16 @@ final class ReplicaCheck {
     /** Bounds the rows that are held in memory to name the differences. */
     private static final int MAX_SAMPLE_ROWS = 20_000;
 
+    /** How long a detailed audit waits for a replica on a live node to catch up. */
+    private static final long CATCH_UP_TIMEOUT_NANOS = MINUTES.toNanos(1);
+
+    private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
     private final AuditContext context;
     private final DataflowDefinition definition;
     private final ReplicaId replica;
     private final long cut;
+    private final long startNanos;
     private final RowDifference difference = new RowDifference();
     private final BitSet sampledBuckets = new BitSet();
     private @Nullable RowDigests digests;
@@ -35,6 +45,7 @@ final class ReplicaCheck {
         this.definition = definition;
         this.replica = replica;
         this.cut = cut;
+        this.startNanos = context.loop().nowNanos();
     }
 
     ReplicaId replica() {
@@ -69,7 +80,34 @@ final class ReplicaCheck {
                             digests = result;
                             onDone.run();
                         },
-                        createErrorHandler(onDone));
+                        cause -> {
+                            if (mode == AuditMode.DETAILED && mayCatchUp(cause)) {
+                                context.loop()
+                                        .schedule(RETRY_DELAY_NANOS, () -> fetchDigests(bucketCount, mode, onDone));
+                            } else {
+                                createErrorHandler(onDone).accept(cause);
+                            }
+                        });
+    }
+
+    private boolean mayCatchUp(SqlError cause) {
+        boolean isTransient = cause.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
+                || cause.sqlState().equals(SqlState.CANNOT_CONNECT_NOW);
+        return isTransient && isAssignedToLiveNode() && context.loop().nowNanos() - startNanos < CATCH_UP_TIMEOUT_NANOS;
+    }
+
+    private boolean isAssignedToLiveNode() {
+        ClusterMetadata metadata = context.cluster().metadata();
+        Dataflow dataflow = metadata.dataflows().get(replica.dataflowId());
+        return dataflow != null
+                && dataflow.state() == Dataflow.State.ACTIVE
+                && dataflow.viewNodeIds().get(replica.partition()).contains(replica.nodeId())
+                && metadata.isLive(replica.nodeId());
+    }
+
+    /** Returns whether the replica was not compared although its node is live. */
+    boolean isIncomplete() {
+        return error != null && context.cluster().metadata().isLive(replica.nodeId());
     }
 
     void verifyStorage(AuditMode mode, Runnable onDone) {

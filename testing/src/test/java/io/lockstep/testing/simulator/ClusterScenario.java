@@ -7,10 +7,8 @@ import com.google.common.collect.Iterables;
 import io.lockstep.simulation.FaultInjector;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.simulator.SqlClient.Response;
-import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,7 +30,7 @@ final class ClusterScenario {
     private final FaultInjector faults;
     private final ShopWorkload workload;
 
-    record Result(long traceHash, long acknowledgedWriteCount, long checkedReadCount) {}
+    record Result(long traceHash, long acknowledgedWriteCount, long checkedReadCount, long auditCount) {}
 
     ClusterScenario(long seed) {
         simulation = new Simulation(seed);
@@ -47,6 +45,7 @@ final class ClusterScenario {
                 .mapToObj(writeProbability -> new SessionClient(workload, writeProbability))
                 .toList();
         AdminClient admin = new AdminClient(workload);
+        new VerifyingClient(workload).scheduleNextAudit();
         injectFaults();
 
         workload.stopped = true;
@@ -70,7 +69,10 @@ final class ClusterScenario {
                 .filter(record -> record.response().isSuccess())
                 .count();
         return new Result(
-                simulation.traceHash(), writeCount, (long) history.cutReads.size() + history.keyedTableReads.size());
+                simulation.traceHash(),
+                writeCount,
+                (long) history.cutReads.size() + history.keyedTableReads.size(),
+                countAudits());
     }
 
     private void createSchema() {
@@ -171,6 +173,10 @@ final class ClusterScenario {
                     response);
             return response.isSuccess() ? "" : "liveness: cannot read the audits: " + response;
         });
+}
+
+private int countAudits() {
+return executeAndWait(0, "SELECT cut FROM lockstep.audits").results().stream().mapToInt(List::size).sum();
     }
 
     private void checkWritesSucceed() {
@@ -194,11 +200,6 @@ final class ClusterScenario {
     }
 
     private Response executeAndWait(int nodeId, String... statements) {
-        List<Response> responses = new ArrayList<>();
-        SqlClient client = new SqlClient(cluster, nodeId);
-        client.execute(Arrays.stream(statements).map(Statement::new).toList(), RECOVERY_TIMEOUT, responses::add);
-        simulation.runUntil(() -> !responses.isEmpty(), RECOVERY_TIMEOUT);
-        client.close();
-        return responses.getFirst();
+        return cluster.executeAndWait(nodeId, RECOVERY_TIMEOUT, statements);
     }
 }

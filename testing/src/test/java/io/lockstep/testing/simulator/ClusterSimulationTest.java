@@ -30,9 +30,12 @@ class ClusterSimulationTest {
         long readCount = results.stream()
                 .mapToLong(ClusterScenario.Result::checkedReadCount)
                 .sum();
+        long auditCount =
+                results.stream().mapToLong(ClusterScenario.Result::auditCount).sum();
         System.out.printf(
-                "Cluster simulation: %d seeds, %d acknowledged writes, %d checked reads%n",
-                results.size(), writeCount, readCount);
+                "Cluster simulation: %d seeds, %d acknowledged writes, %d checked reads, %d audits%n",
+                results.size(), writeCount, readCount, auditCount);
+        assertThat(auditCount).isGreaterThan(results.size());
         assertThat(writeCount).isGreaterThan(results.size());
         assertThat(readCount).isGreaterThan(results.size());
     }

@@ -10,8 +10,13 @@ import io.lockstep.server.NodeConfig;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.testing.simulator.SqlClient.Response;
+import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +58,13 @@ final class SimulatedCluster {
         LOG.info("{} nodes of {} bytes, {}, {}", nodeIds.size(), heapBytes, settings, replication);
     }
 
+    SimulatedCluster(Simulation simulation, int nodeCount, ClusterSettings settings) {
+        this.simulation = simulation;
+        this.nodeIds = IntStream.range(0, nodeCount).boxed().toList();
+        this.settings = settings;
+        this.replication = ReplicationOptions.forMemoryBudget(1 << 20);
+    }
+
     Simulation simulation() {
         return simulation;
     }
@@ -75,6 +87,15 @@ final class SimulatedCluster {
 
     boolean isCaughtUp(int nodeId) {
         return simulation.node(nodeId).isRunning() && getNode(nodeId).isCaughtUp();
+    }
+
+    Response executeAndWait(int nodeId, Duration timeout, String... statements) {
+        List<Response> responses = new ArrayList<>();
+        SqlClient client = new SqlClient(this, nodeId);
+        client.execute(Arrays.stream(statements).map(Statement::new).toList(), timeout, responses::add);
+        simulation.runUntil(() -> !responses.isEmpty(), timeout);
+        client.close();
+        return responses.getFirst();
     }
 
     void startNode(int nodeId) {

@@ -1,0 +1,224 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.storage.StateStore;
+import io.lockstep.testing.StoredText;
+import io.lockstep.testing.simulator.SqlClient.Response;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Plants wrong rows in a simulated cluster, and checks that the audit names them, hides them and repairs them. */
+class AuditSimulationTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration CHECKPOINT_DELAY = Duration.ofSeconds(12);
+    private static final String INSERT_ITEM = "INSERT INTO items VALUES (7, 1, 'original')";
+    private static final String READ_ITEM = "SELECT * FROM labels WHERE id = 7";
+    private static final String READ_FINDINGS = "SELECT detail FROM lockstep.audits WHERE mismatch_count > 0";
+    private static final String MISSING_ROW = "key (7): missing row (7, original)";
+    private static final String UNEXPECTED_ROW = "key (7): unexpected row (7, replaced)";
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(simulation, 3, new ClusterSettings(4, 3, 2, 3, 1, 1, 300));
+    private int nextItemId = 100;
+
+    enum Fault {
+        CHANGED,
+        MISSING,
+        EXTRA
+    }
+
+    @BeforeEach
+    void createView() {
+        startNodes();
+        executeSql("CREATE TABLE items (id bigint PRIMARY KEY, owner_id bigint, label text)");
+        executeSql("CREATE TABLE rules (id bigint PRIMARY KEY, owner_id bigint, hidden_label text)");
+        executeSql("CREATE MATERIALIZED VIEW labels AS SELECT i.id, i.label FROM items i"
+                + " JOIN rules r ON r.owner_id = i.owner_id AND md5(i.label) <> r.hidden_label");
+        executeSql("INSERT INTO rules VALUES (0, 0, '')");
+        IntStream.range(0, 20).forEach(_ -> insertUnrelatedItem());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void repairsReplicaMemory(Fault fault) {
+        plantInReplica(fault);
+
+        assertFoundAndRepaired(fault, List.of("7,original"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void repairsReplicaThatRestartedFromWrongDisk(Fault fault) {
+        plantInReplica(fault);
+        forceViewCheckpoint();
+        killNodes();
+        startNodes();
+
+        assertFoundAndRepaired(fault, List.of("7,original"));
+    }
+
+    @Test
+    void repairsDiskThatDiffersFromMemory() {
+        executeSql("INSERT INTO rules VALUES (1, 1, '')");
+        executeSql(INSERT_ITEM);
+        forceViewCheckpoint();
+        StateStore store = simulation.node(2).getOpenStateStore("views-1");
+        assertThat(StoredText.replaceInStore(store)).isTrue();
+
+        assertThat(executeSql("SELECT lockstep.verify('labels')").getFirst()).contains("node 2", "on disk differ");
+        assertRepaired(List.of("7,original"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void repairsProjectorState(Fault fault) {
+        executeSql(INSERT_ITEM);
+        simulation.runFor(CHECKPOINT_DELAY);
+        killNodes();
+        assertThat(cluster.nodeIds()).anyMatch(nodeId -> {
+            try (StateStore store = simulation.node(nodeId).stateStores().open("projector")) {
+                return StoredText.replaceInStore(store);
+            }
+        });
+        startNodes();
+        String hiddenLabel = switch (fault) {
+            case CHANGED -> "";
+            case MISSING -> StoredText.REPLACED;
+            case EXTRA -> StoredText.ORIGINAL;
+        };
+        executeSql("INSERT INTO rules VALUES (1, 1, md5('" + hiddenLabel + "'))");
+
+        assertFoundAndRepaired(fault, fault == Fault.EXTRA ? List.of() : List.of("7,original"));
+    }
+
+    @Test
+    void raisesNoFalseAlarmForTiesAndNumericScales() {
+        executeSql("CREATE MATERIALIZED VIEW tied AS SELECT -id AS id FROM items ORDER BY owner_id LIMIT 5");
+        executeSql("CREATE MATERIALIZED VIEW unordered AS SELECT md5(id::text) FROM items LIMIT 5");
+        executeSql("CREATE MATERIALIZED VIEW scales AS SELECT round(1, id::int % 4), count(*) FROM items GROUP BY 1");
+        executeSql("CREATE INDEX ON items (label)");
+
+        runUntilWhileWriting(() ->
+                executeSql("SELECT DISTINCT view_name FROM lockstep.audits").size() == 5);
+
+        assertThat(executeSql(READ_FINDINGS)).isEmpty();
+    }
+
+    /** Alters the item in the change stream of the first remote replica that receives it. */
+    private void plantInReplica(Fault fault) {
+        executeSql("INSERT INTO rules VALUES (1, 1, '')");
+        simulation
+                .network()
+                .setInterceptor((sender, destination, message) ->
+                        message instanceof StreamMessage.Frames batch && sender.nodeId() != destination.nodeId()
+                                ? new StreamMessage.Frames(
+                                        batch.subscriptionIds(),
+                                        batch.frames().stream()
+                                                .map(frame -> alterFrame(frame, fault))
+                                                .toList())
+                                : message);
+        executeSql(INSERT_ITEM);
+    }
+
+    private Frame alterFrame(Frame frame, Fault fault) {
+        byte[] replaced = StoredText.replaceInBytes(frame.payload());
+        if (Arrays.equals(replaced, frame.payload())) {
+            return frame;
+        }
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        byte[] payload = switch (fault) {
+            case CHANGED -> replaced;
+            case MISSING -> new byte[0];
+            case EXTRA -> Bytes.concat(frame.payload(), replaced);
+        };
+        return new Frame(frame.firstCut(), frame.cut(), frame.part(), frame.isLast(), payload);
+    }
+
+    private void assertFoundAndRepaired(Fault fault, List<String> expectedRows) {
+        assertThat(cluster.nodeIds())
+                .as("a node serves the planted fault")
+                .anyMatch(nodeId -> !getRows(sendRequest(nodeId, READ_ITEM)).equals(expectedRows));
+
+        runUntilWhileWriting(() -> !executeSql(READ_FINDINGS).isEmpty());
+
+        String detail = executeSql(READ_FINDINGS).getFirst();
+        assertThat(detail.contains(MISSING_ROW)).as(detail).isEqualTo(fault != Fault.EXTRA);
+        assertThat(detail.contains(UNEXPECTED_ROW)).as(detail).isEqualTo(fault != Fault.MISSING);
+        assertRepaired(expectedRows);
+    }
+
+    /** From the report on, a read may fail but is never wrong, and in the end every node answers. */
+    private void assertRepaired(List<String> expectedRows) {
+        for (int nodeId : cluster.nodeIds()) {
+            runUntilWhileWriting(() -> {
+                Response response = sendRequest(nodeId, READ_ITEM);
+                if (response.isSuccess()) {
+                    assertThat(getRows(response)).isEqualTo(expectedRows);
+                }
+                return response.isSuccess();
+            });
+        }
+        simulation.runFor(CHECKPOINT_DELAY);
+        assertThat(executeSql("SELECT lockstep.verify('labels')").getFirst())
+                .contains("\"mismatch_count\": 0", "\"detail\": \"\"");
+        assertThat(executeSql(READ_FINDINGS)).hasSize(1);
+    }
+
+    private void runUntilWhileWriting(BooleanSupplier condition) {
+        long deadlineNanos = simulation.nowNanos() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(simulation.nowNanos()).as("timeout").isLessThan(deadlineNanos);
+            insertUnrelatedItem();
+            simulation.runFor(Duration.ofMillis(200));
+        }
+    }
+
+    private void insertUnrelatedItem() {
+        executeSql("INSERT INTO items VALUES (" + nextItemId++ + ", 0, 'unrelated')");
+    }
+
+    /** A replica writes a checkpoint only once its log is long. */
+    private void forceViewCheckpoint() {
+        for (int i = 0; i < 20; i++) {
+            executeSql("INSERT INTO items VALUES (" + nextItemId++ + ", 0, repeat('x', 100000))");
+            simulation.runFor(Duration.ofMillis(350));
+        }
+    }
+
+    private void startNodes() {
+        cluster.nodeIds().forEach(cluster::startNode);
+        simulation.runUntil(() -> cluster.nodeIds().stream().allMatch(cluster::isCaughtUp), TIMEOUT);
+    }
+
+    private void killNodes() {
+        cluster.nodeIds().forEach(nodeId -> simulation.node(nodeId).kill());
+    }
+
+    private List<String> executeSql(String sql) {
+        return getRows(sendRequest(0, sql));
+    }
+
+    private static List<String> getRows(Response response) {
+        assertThat(response.isSuccess()).as("%s", response).isTrue();
+        return response.results().getLast();
+    }
+
+    private Response sendRequest(int nodeId, String sql) {
+        return cluster.executeAndWait(nodeId, TIMEOUT, "SET lockstep.read_consistency = 'latest'", sql);
+    }
+}
