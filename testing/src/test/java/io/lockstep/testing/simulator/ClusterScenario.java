@@ -173,10 +173,12 @@ final class ClusterScenario {
                     response);
             return response.isSuccess() ? "" : "liveness: cannot read the audits: " + response;
         });
-}
+    }
 
-private int countAudits() {
-return executeAndWait(0, "SELECT cut FROM lockstep.audits").results().stream().mapToInt(List::size).sum();
+    private int countAudits() {
+        return executeAndWait(0, "SELECT cut FROM lockstep.audits").results().stream()
+                .mapToInt(List::size)
+                .sum();
     }
 
     private void checkWritesSucceed() {

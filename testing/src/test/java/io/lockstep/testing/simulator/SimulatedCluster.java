@@ -62,6 +62,7 @@ final class SimulatedCluster {
         this.simulation = simulation;
         this.nodeIds = IntStream.range(0, nodeCount).boxed().toList();
         this.settings = settings;
+        this.heapBytes = 32 << 20;
         this.replication = ReplicationOptions.forMemoryBudget(1 << 20);
     }
 
