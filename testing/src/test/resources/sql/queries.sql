@@ -22,6 +22,8 @@ SELECT (ARRAY[1, 2, 3])[2], ARRAY['1', '2']::int[], 2 = ANY (ARRAY[1, 2]), 2 <> 
 SELECT CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' END, coalesce(NULL, 1, 2.5), nullif(1, 1), greatest(1, 2);
 SELECT key, value, time, first, row, "order", t.end FROM (VALUES (1, 2, 3, 4, 5, 6, 7)) t (key, value, time, first, row, "order", "end");
 
+SELECT pg_size_pretty(n) FROM unnest('{0,10239,10240,10485247,10485248,-99999999999}'::int8[]) n;
+
 -- Names
 SELECT missing FROM p;
 SELECT q.id FROM p;
@@ -110,4 +112,8 @@ SELECT * FROM v WHERE cid IN (0, 3) AND name IS NOT NULL ORDER BY id LIMIT 4 OFF
 SELECT upper(name), id + 1 FROM v WHERE cid = 0 ORDER BY pid DESC NULLS LAST, id;
 SELECT count(*), max(name) FROM v WHERE cid = 1;
 SELECT count(*) FROM v;
+CREATE MATERIALIZED VIEW unsold AS SELECT id FROM p WHERE NOT EXISTS (SELECT 1 FROM o WHERE o.pid = p.id AND cid = 1);
+CREATE MATERIALIZED VIEW sold AS SELECT id FROM o WHERE pid IN (SELECT id FROM p WHERE EXISTS (SELECT FROM o WHERE p.id + 1 = qty));
+SELECT * FROM unsold ORDER BY id;
+SELECT * FROM sold ORDER BY id;
 DROP TABLE o, p CASCADE;

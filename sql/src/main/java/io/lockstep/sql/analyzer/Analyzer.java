@@ -64,8 +64,8 @@ public final class Analyzer {
                 BoundCommand.withoutRows(new DdlBinder(analysis).bind(definition.ddl()));
             case Statement.Select select -> bindSelect(select.query(), analysis);
             case Statement.Insert insert -> new InsertBinder(analysis, insert.target()).bind(insert);
-            case Statement.Update update -> new ModificationBinder(analysis, update.target()).bindUpdate(update);
-            case Statement.Delete delete -> new ModificationBinder(analysis, delete.target()).bindDelete(delete);
+            case Statement.Update update -> ModificationBinder.bindUpdate(analysis, update);
+            case Statement.Delete delete -> ModificationBinder.bindDelete(analysis, delete);
             case Statement.CopyFrom copy ->
                 BoundCommand.withoutRows(new InsertBinder(
                                 analysis,

@@ -117,6 +117,9 @@ final class DdlBinder {
     private View bindView(DdlSyntax.CreateView create, int id) {
         BoundQuery query =
                 new QueryBinder(analysis, Scope.EMPTY).bind(create.query()).withColumnNames(create.columnNames());
+        if (query.columns().isEmpty()) {
+            throw SqlException.unsupported("a view without columns");
+        }
         RelationResolver.checkDistinctColumns(Lists.transform(query.columns(), ResultColumn::name));
         List<ResultColumn> columns = query.columns().stream()
                 .map(column -> ResultColumn.of(column.name(), TableBinder.requireStorable(column.type())))

@@ -77,6 +77,19 @@ final class FromBinder {
                 });
     }
 
+    /** Returns the product of a written table, named {@code alias}, and the further relations of its statement. */
+    Source joinTarget(Source target, String alias, @Nullable FromItem others) {
+        if (others == null) {
+            return target;
+        }
+        qualifiers.add(alias);
+        Source joined = bind(others);
+        return new Source(
+                new Plan.Join(
+                        Plan.JoinKind.INNER, target.plan(), joined.plan(), List.of(), List.of(), Expressions.TRUE),
+                concat(target.fields(), placeAfter(joined, target)));
+    }
+
     private Source createSource(BoundQuery query, @Nullable TableAlias alias, @Nullable String defaultQualifier) {
         String qualifier = alias == null ? defaultQualifier : alias.name();
         if (qualifier != null && !qualifiers.add(qualifier)) {

@@ -42,7 +42,7 @@ final class InsertBinder {
                 ? bindValues(insert, values.rows(), columns)
                 : bindQuery(insert, columns);
         OnConflict onConflict = insert.onConflict() == null ? null : bindOnConflict(insert.onConflict());
-        SelectList returning = target.bindReturning();
+        SelectList returning = target.bindReturning(target.createScope());
         int parameterCount = analysis.getParameterTypes().size();
         if (source instanceof Plan.Values values && values.rows().size() == 1) {
             return WriteTarget.createCommand(
@@ -136,7 +136,7 @@ final class InsertBinder {
             List<Expression> returning,
             @Nullable Plan source,
             int parameterCount) {
-        ParameterHoister hoister = new ParameterHoister(parameterCount, true);
+        ParameterHoister hoister = new ParameterHoister(parameterCount);
         Expression shardKey = hoister.hoistShardKey(row.get(table.getShardKeyColumn()));
         row.set(table.getShardKeyColumn(), shardKey);
         WritePlan plan = new WritePlan.Insert(
@@ -149,7 +149,7 @@ final class InsertBinder {
                                 onConflict.arbiterId(),
                                 hoister.hoistAssignments(onConflict.assignments()),
                                 hoister.hoist(onConflict.condition())),
-                hoister.hoistAll(returning));
+                hoister.hoistReturning(returning));
         return new Command.Write(plan, source, hoister.getHoistedExpressions());
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.ForeignKey;
@@ -14,6 +15,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.TableAccess;
 import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.syntax.Term;
 import java.util.ArrayList;
@@ -21,28 +23,53 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds UPDATE and DELETE to a plan for one shard key value and, if there may be several, a query for the values. */
+/**
+ * Binds UPDATE and DELETE to a plan for one shard key value and, if there may be several, a query for the values. If a
+ * row's fate depends on other relations, the query finds the rows one by one and brings the values of those relations
+ * along. The shard then evaluates the condition again on the locked row, as PostgreSQL does under READ COMMITTED.
+ */
 final class ModificationBinder {
     private final Analysis analysis;
-    private final WriteTarget target;
     private final Table table;
+    /** The table's columns, followed by those of the FROM or USING clause. */
+    private final Plan input;
 
-    ModificationBinder(Analysis analysis, Statement.Target syntax) {
+    private final Expression where;
+    private final List<WritePlan.Assignment> assignments;
+    private final SelectList returning;
+
+    private ModificationBinder(
+            Analysis analysis,
+            Statement.Target syntax,
+            @Nullable FromItem from,
+            @Nullable Term condition,
+            List<Statement.Assignment> setList) {
         this.analysis = analysis;
-        target = new WriteTarget(analysis, syntax);
+        WriteTarget target = new WriteTarget(analysis, syntax);
         table = target.getTable();
+        FromBinder.Source source = new FromBinder(analysis, Scope.EMPTY)
+                .joinTarget(
+                        new FromBinder.Source(
+                                Plans.scanTable(table), target.createScope().fields()),
+                        syntax.alias(),
+                        from);
+        Scope scope = Scope.EMPTY.withFields(source.fields());
+        input = source.plan();
+        where = new TermBinder(analysis, scope, "WHERE").bindCondition(condition);
+        assignments = target.bindAssignments(setList, new TermBinder(analysis, scope, "UPDATE"));
+        returning = target.bindReturning(scope);
     }
 
-    BoundCommand bindUpdate(Statement.Update update) {
-        Expression where = bindWhere(update.where());
-        return bind(
-                where,
-                target.bindAssignments(update.assignments(), new TermBinder(analysis, target.createScope(), "UPDATE")));
+    static BoundCommand bindUpdate(Analysis analysis, Statement.Update update) {
+        return new ModificationBinder(analysis, update.target(), update.from(), update.where(), update.assignments())
+                .bind();
     }
 
-    BoundCommand bindDelete(Statement.Delete delete) {
-        rejectIfReferencedAcrossShards(analysis.getCatalog(), table, "DELETE");
-        return bind(bindWhere(delete.where()), List.of());
+    static BoundCommand bindDelete(Analysis analysis, Statement.Delete delete) {
+        ModificationBinder binder =
+                new ModificationBinder(analysis, delete.target(), delete.using(), delete.where(), List.of());
+        rejectIfReferencedAcrossShards(analysis.getCatalog(), binder.table, "DELETE");
+        return binder.bind();
     }
 
     /** Rows that other shards may reference are never removed, so that a reference is checked only when it is written. */
@@ -60,64 +87,108 @@ final class ModificationBinder {
         }
     }
 
-    private Expression bindWhere(@Nullable Term where) {
-        return new TermBinder(analysis, target.createScope(), "WHERE").bindCondition(where);
+    private BoundCommand bind() {
+        boolean needsGatewayPerRow = !(input instanceof Plan.TableScan)
+                || Stream.of(
+                                List.of(where),
+                                Lists.transform(assignments, WritePlan.Assignment::value),
+                                returning.values())
+                        .flatMap(List::stream)
+                        .anyMatch(ParameterHoister::needsGatewayPerRow);
+        return WriteTarget.createCommand(needsGatewayPerRow ? planPerRow() : planPerShardKey(), returning);
     }
 
-    /** Binds a DELETE if there are no {@code assignments}. */
-    private BoundCommand bind(Expression where, List<WritePlan.Assignment> assignments) {
-        SelectList returning = target.bindReturning();
-        int parameterCount = analysis.getParameterTypes().size();
-        Expression keyColumn = Plans.getColumnReferences(Plans.scanTable(table)).get(table.getShardKeyColumn());
-        AccessPath keyPath = AccessPath.analyze(table.getPrimaryKeyOrder().subList(0, 1), where, List.of());
-        Expression singleKey = keyPath.getPartitionKey();
-        boolean isSingleRow =
-                AccessPath.analyze(table.getPrimaryKeyOrder(), where, List.of()).isPointLookup();
-
+    private Command.Write planPerShardKey() {
         ParameterHoister hoister =
-                new ParameterHoister(singleKey != null ? parameterCount : parameterCount + 1, isSingleRow);
-        Expression shardKey = singleKey != null
-                ? hoister.hoistShardKey(singleKey)
-                : new Expression.Parameter(parameterCount, keyColumn.type());
-        List<Expression> conjuncts = new ArrayList<>(hoister.hoistAll(Expressions.splitConjuncts(keyPath.residual())));
-        conjuncts.addFirst(new Expression.Comparison(ComparisonOperator.EQUAL, keyColumn, shardKey));
+                new ParameterHoister(analysis.getParameterTypes().size());
+        Expression keyColumn = Plans.getColumnReferences(input).get(table.getShardKeyColumn());
+        AccessPath keyPath = AccessPath.analyze(table.getPrimaryKeyOrder().subList(0, 1), where, List.of());
+        List<Expression> residual = Expressions.splitConjuncts(keyPath.residual());
+        Expression singleKey = keyPath.getPartitionKey();
+        if (singleKey != null) {
+            return new Command.Write(
+                    createPlan(List.of(hoister.hoistShardKey(singleKey)), residual, hoister),
+                    null,
+                    hoister.getHoistedExpressions());
+        }
+        // A volatile conjunct must be evaluated only once per row, here by the shard.
+        Plan keys = new Plan.Distinct(
+                keyPath.prefix().isEmpty()
+                        ? new Plan.Project(Plans.addFilter(input, removeVolatile(residual)), List.of(keyColumn))
+                        : selectElements(keyPath.prefix().getFirst().value()));
+        WritePlan plan = createPlan(
+                List.of(hoister.addParameter(Plans.getColumnReferences(keys).getFirst())), residual, hoister);
+        return createRepeatedWrite(plan, keys, hoister);
+    }
+
+    private Command.Write planPerRow() {
+        ParameterHoister hoister = new ParameterHoister(
+                analysis.getParameterTypes().size(), table.columns().size());
+        List<Expression> key = table.primaryKey().stream()
+                .map(Plans.getColumnReferences(input)::get)
+                .map(hoister::addParameter)
+                .toList();
+        WritePlan plan = createPlan(key, removeVolatile(Expressions.splitConjuncts(where)), hoister);
+        hoister.getHoistedExpressions().forEach(this::rejectStaleRead);
+        Plan matches = new Plan.Filter(input, where);
+        return createRepeatedWrite(
+                plan,
+                input instanceof Plan.TableScan ? matches : Plans.keepFirstRows(matches, table.primaryKey(), List.of()),
+                hoister);
+    }
+
+    /** A subquery runs before the row is locked, so computing a column from its old value could lose an update. */
+    private void rejectStaleRead(Expression hoisted) {
+        for (WritePlan.Assignment assignment : assignments) {
+            if (!(hoisted instanceof Expression.Column)
+                    && Expressions.getReferencedColumns(hoisted).get(assignment.column())) {
+                throw SqlException.unsupported("a subquery or session function that reads the assigned column \""
+                                + table.columns().get(assignment.column()).name() + "\"")
+                        .withHint("Use UPDATE ... FROM.");
+            }
+        }
+    }
+
+    /** The source evaluates the hoisted subqueries, so that none of them sees this statement's writes. */
+    private static Command.Write createRepeatedWrite(WritePlan plan, Plan rows, ParameterHoister hoister) {
+        return new Command.Write(
+                plan, Optimizer.optimize(new Plan.Project(rows, hoister.getHoistedExpressions())), List.of());
+    }
+
+    /** Plans the change of the rows whose primary key starts with {@code keyValues} and that satisfy {@code residual}. */
+    private WritePlan createPlan(List<Expression> keyValues, List<Expression> residual, ParameterHoister hoister) {
+        List<Expression> conjuncts = new ArrayList<>();
+        for (int i = 0; i < keyValues.size(); i++) {
+            conjuncts.add(new Expression.Comparison(
+                    ComparisonOperator.EQUAL,
+                    Plans.getColumnReferences(input).get(table.primaryKey().get(i)),
+                    keyValues.get(i)));
+        }
+        conjuncts.addAll(hoister.hoistAll(residual));
         Expression filter = Expressions.combineConjuncts(conjuncts);
         TableAccess access = TableAccess.choose(table, filter, List.of());
-        WritePlan plan = assignments.isEmpty()
-                ? new WritePlan.Delete(table.id(), shardKey, filter, access, hoister.hoistAll(returning.values()))
+        List<Expression> outputs = hoister.hoistReturning(returning.values());
+        return assignments.isEmpty()
+                ? new WritePlan.Delete(table.id(), keyValues.getFirst(), filter, access, outputs)
                 : new WritePlan.Update(
                         table.id(),
-                        shardKey,
+                        keyValues.getFirst(),
                         filter,
                         access,
                         hoister.hoistAssignments(assignments),
-                        hoister.hoistAll(returning.values()));
-        if (singleKey != null) {
-            return WriteTarget.createCommand(new Command.Write(plan, null, hoister.getHoistedExpressions()), returning);
-        }
-        // The source evaluates the hoisted subqueries, so that none of them sees this statement's writes.
-        Plan keys = selectShardKeys(keyPath, keyColumn);
-        Plan source = new Plan.Project(
-                keys,
-                Stream.concat(Plans.getColumnReferences(keys).stream(), hoister.getHoistedExpressions().stream())
-                        .toList());
-        return WriteTarget.createCommand(new Command.Write(plan, Optimizer.optimize(source), List.of()), returning);
+                        outputs);
     }
 
-    /** Returns the distinct values of an IN list on the shard key, or else those of the matching rows. */
-    private Plan selectShardKeys(AccessPath keyPath, Expression keyColumn) {
-        if (keyPath.prefix().isEmpty()) {
-            // A volatile conjunct must be evaluated only once per row, by the shard.
-            List<Expression> conjuncts = Expressions.splitConjuncts(keyPath.residual()).stream()
-                    .filter(conjunct -> !Expressions.isVolatile(conjunct))
-                    .toList();
-            return new Plan.Distinct(
-                    new Plan.Project(Plans.addFilter(Plans.scanTable(table), conjuncts), List.of(keyColumn)));
-        }
-        Plan elements =
-                new Plan.Unnest(Plans.SINGLE_ROW, keyPath.prefix().getFirst().value());
+    private static List<Expression> removeVolatile(List<Expression> conjuncts) {
+        return conjuncts.stream()
+                .filter(conjunct -> !Expressions.isVolatile(conjunct))
+                .toList();
+    }
+
+    private static Plan selectElements(Expression array) {
+        Plan elements = new Plan.Unnest(Plans.SINGLE_ROW, array);
         Expression element = Plans.getColumnReferences(elements).getFirst();
-        return new Plan.Distinct(new Plan.Project(
-                new Plan.Filter(elements, new Expression.Not(new Expression.IsNull(element))), List.of(element)));
+        return new Plan.Project(
+                new Plan.Filter(elements, new Expression.Not(new Expression.IsNull(element))), List.of(element));
     }
 }

@@ -3,6 +3,7 @@ package io.lockstep.sql.analyzer;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.WritePlan;
 import java.util.ArrayList;
@@ -10,18 +11,27 @@ import java.util.List;
 
 /** Replaces the parts of a write that a shard cannot evaluate by parameters that the gateway computes. */
 final class ParameterHoister {
+    private static final int NO_SOURCE_ROW = Integer.MAX_VALUE;
+
     private final int firstIndex;
-    private final boolean isSingleRow;
+    private final int tableWidth;
     private final List<Expression> hoisted = new ArrayList<>();
 
-    /**
-     * Creates a hoister whose first parameter has the index {@code firstIndex}.
-     *
-     * @param isSingleRow whether an execution writes at most one row, so that a volatile call is needed only once
-     */
-    ParameterHoister(int firstIndex, boolean isSingleRow) {
+    /** Creates a hoister of expressions without columns, whose first parameter has the index {@code firstIndex}. */
+    ParameterHoister(int firstIndex) {
+        this(firstIndex, NO_SOURCE_ROW);
+    }
+
+    /** Creates a hoister for a gateway that has read the row, followed from column {@code tableWidth} by joined ones. */
+    ParameterHoister(int firstIndex, int tableWidth) {
         this.firstIndex = firstIndex;
-        this.isSingleRow = isSingleRow;
+        this.tableWidth = tableWidth;
+    }
+
+    /** Returns whether {@code expression} has a part that only the gateway can evaluate and that differs by row. */
+    static boolean needsGatewayPerRow(Expression expression) {
+        return Expressions.anyMatch(
+                expression, node -> needsGateway(node) && (hasColumns(node) || Expressions.isVolatile(node)));
     }
 
     List<Expression> getHoistedExpressions() {
@@ -36,25 +46,33 @@ final class ParameterHoister {
     }
 
     Expression hoist(Expression expression) {
-        if (ScanQuery.isPortable(expression)) {
-            return expression;
+        if (expression instanceof Expression.Column column) {
+            return column.index() < tableWidth ? column : addParameter(column);
         }
-        if (Expressions.getReferencedColumns(expression).isEmpty()
-                && (isSingleRow || !Expressions.isVolatile(expression))) {
-            return addParameter(expression);
+        if (!hasColumns(expression)) {
+            return ScanQuery.isPortable(expression) ? expression : addParameter(expression);
         }
-        Expression result = Expressions.mapChildren(expression, this::hoist);
-        if (!ScanQuery.isPortable(result)) {
-            throw SqlException.unsupported(
-                    result instanceof Expression.Subquery
-                            ? "a subquery that refers to the written row"
-                            : "calling a sequence, session or catalog function for each written row");
+        if (!needsGateway(expression)) {
+            return Expressions.mapChildren(expression, this::hoist);
         }
-        return result;
+        if (tableWidth == NO_SOURCE_ROW) {
+            throw createWrittenRowError();
+        }
+        return addParameter(expression);
     }
 
     List<Expression> hoistAll(List<Expression> expressions) {
         return expressions.stream().map(this::hoist).toList();
+    }
+
+    /** RETURNING reads the row as the shard leaves it, which the gateway has never seen. */
+    List<Expression> hoistReturning(List<Expression> outputs) {
+        for (Expression output : outputs) {
+            if (Expressions.anyMatch(output, node -> needsGateway(node) && hasColumns(node))) {
+                throw createWrittenRowError();
+            }
+        }
+        return hoistAll(outputs);
     }
 
     List<WritePlan.Assignment> hoistAssignments(List<WritePlan.Assignment> assignments) {
@@ -63,8 +81,23 @@ final class ParameterHoister {
                 .toList();
     }
 
-    private Expression addParameter(Expression value) {
-        hoisted.add(value);
+    Expression addParameter(Expression value) {
+        hoisted.add(Optimizer.optimizeSubqueries(value));
         return new Expression.Parameter(firstIndex + hoisted.size() - 1, value.type());
+    }
+
+    /** Returns whether {@code node} itself, regardless of its children, is a subquery or needs the session. */
+    private static boolean needsGateway(Expression node) {
+        return !ScanQuery.isPortable(
+                Expressions.mapChildren(node, child -> new Expression.Literal(null, child.type())));
+    }
+
+    private static boolean hasColumns(Expression expression) {
+        return !Expressions.getReferencedColumns(expression).isEmpty();
+    }
+
+    private static SqlException createWrittenRowError() {
+        return SqlException.unsupported(
+                "passing the written row to a subquery or session function in RETURNING or ON CONFLICT");
     }
 }

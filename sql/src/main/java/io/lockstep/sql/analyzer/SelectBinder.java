@@ -3,7 +3,6 @@ package io.lockstep.sql.analyzer;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
@@ -89,13 +88,7 @@ final class SelectBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
         }
-        Plan numbered = new Plan.Window(input, Plan.RankFunction.ROW_NUMBER, distinctColumns, order);
-        return new Plan.Filter(
-                numbered,
-                new Expression.Comparison(
-                        ComparisonOperator.EQUAL,
-                        Plans.getColumnReferences(numbered).getLast(),
-                        new Expression.Literal(1L, SqlType.BIGINT)));
+        return Plans.keepFirstRows(input, distinctColumns, order);
     }
 
     private int getOutputIndex(Term term, String clause) {

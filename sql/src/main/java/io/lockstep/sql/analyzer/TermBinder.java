@@ -7,7 +7,6 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.CastContext;
-import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
@@ -139,10 +138,7 @@ final class TermBinder {
                 .plan();
         if (subquery.kind() == Expression.SubqueryKind.EXISTS) {
             return new Expression.Subquery(
-                    subquery.kind(),
-                    Optimizer.optimize(new Plan.Project(plan, List.of())),
-                    correlation.arguments,
-                    SqlType.BOOLEAN);
+                    subquery.kind(), new Plan.Project(plan, List.of()), correlation.arguments, SqlType.BOOLEAN);
         }
         if (plan.types().size() != 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
@@ -152,7 +148,6 @@ final class TermBinder {
         if (isArray && type.isArray()) {
             throw SqlException.unsupported("a multidimensional array");
         }
-        return new Expression.Subquery(
-                subquery.kind(), Optimizer.optimize(plan), correlation.arguments, isArray ? type.arrayType() : type);
+        return new Expression.Subquery(subquery.kind(), plan, correlation.arguments, isArray ? type.arrayType() : type);
     }
 }

@@ -59,8 +59,7 @@ final class WriteTarget {
                 .toList();
     }
 
-    SelectList bindReturning() {
-        Scope scope = createScope();
+    SelectList bindReturning(Scope scope) {
         return SelectList.bind(
                 syntax.returning(), scope, new TermBinder(analysis, scope, "RETURNING"), _ -> SqlType.TEXT);
     }

@@ -4,15 +4,24 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Checks the invariants of a whole catalog, so that no interleaving of concurrent DDL can break them. */
 final class CatalogValidator {
+    /** Every role recurses over inlined plans, whose size can double with each level of views. */
+    private static final ViewSize MAX_VIEW_SIZE = new ViewSize(3000, 300);
+
+    /** The plan nodes of a view with the views below it inlined: in total, and along the longest chain of views. */
+    private record ViewSize(int nodeCount, int chainNodeCount) {}
+
     private final Catalog catalog;
     private final Catalog previous;
-    private final Set<Integer> validatedViewIds = new HashSet<>();
+    private final Map<Integer, ViewSize> viewSizes = new HashMap<>();
 
     private CatalogValidator(Catalog catalog, Catalog previous) {
         this.catalog = catalog;
@@ -48,6 +57,13 @@ final class CatalogValidator {
     private void checkTable(Table table) {
         for (ForeignKey key : table.foreignKeys()) {
             checkColumnsExist(key.parentTableId(), List.of(), "constraint " + key.name() + " on table " + table.name());
+            Table before = previous.findTable(table.id());
+            if (before != null
+                    && before.foreignKeys().contains(key)
+                    && isTruncated(key.parentTableId())
+                    && !isTruncated(table.id())) {
+                throw SqlException.unsupported("truncating a table that table \"" + table.name() + "\" references");
+            }
         }
         for (TableColumn column : table.columns()) {
             for (int id : column.getReferencedRelationIds()) {
@@ -59,30 +75,58 @@ final class CatalogValidator {
         }
     }
 
-    private void checkView(View view, Set<Integer> ancestorIds) {
-        if (validatedViewIds.contains(view.id())) {
-            return;
+    private ViewSize checkView(View view, Set<Integer> ancestorIds) {
+        ViewSize knownSize = viewSizes.get(view.id());
+        if (knownSize != null) {
+            return knownSize;
         }
         String dependent = "materialized view " + view.name();
         if (!ancestorIds.add(view.id())) {
             throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, dependent + " would depend on itself");
         }
-        Plans.forEachNode(view.plan(), node -> {
+        List<Plan> nodes = new ArrayList<>();
+        Plans.forEachNode(view.plan(), nodes::add);
+        ViewSize size = new ViewSize(nodes.size(), nodes.size());
+        for (Plan node : nodes) {
             if (node instanceof Plan.TableScan scan) {
-                checkColumnsExist(scan.table().id(), scan.columns(), dependent);
-                if (!scan.types()
-                        .equals(new Plan.TableScan(catalog.getTable(scan.table().id()), scan.columns()).types())) {
-                    throw SqlException.unsupported("changing the type of a column that " + dependent + " uses");
-                }
+                checkScan(scan, dependent);
             } else if (node instanceof Plan.ViewScan scan) {
                 View input = catalog.findView(scan.viewId());
                 if (input == null) {
                     throw createMissingRelationError(scan.viewId(), dependent);
                 }
-                checkView(input, ancestorIds);
+                ViewSize inputSize = checkView(input, ancestorIds);
+                size = new ViewSize(
+                        size.nodeCount + inputSize.nodeCount,
+                        Math.max(size.chainNodeCount, nodes.size() + inputSize.chainNodeCount));
             }
-        });
-        validatedViewIds.add(view.id());
+        }
+        if (size.nodeCount > MAX_VIEW_SIZE.nodeCount || size.chainNodeCount > MAX_VIEW_SIZE.chainNodeCount) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "%s expands to %d operators, %d of them in one chain of views; the limits are %d and %d"
+                            .formatted(
+                                    dependent,
+                                    size.nodeCount,
+                                    size.chainNodeCount,
+                                    MAX_VIEW_SIZE.nodeCount,
+                                    MAX_VIEW_SIZE.chainNodeCount));
+        }
+        viewSizes.put(view.id(), size);
+        return size;
+    }
+
+    private void checkScan(Plan.TableScan scan, String dependent) {
+        checkColumnsExist(scan.table().id(), scan.columns(), dependent);
+        if (!scan.types()
+                .equals(new Plan.TableScan(catalog.getTable(scan.table().id()), scan.columns()).types())) {
+            throw SqlException.unsupported("changing the type of a column that " + dependent + " uses");
+        }
+    }
+
+    private boolean isTruncated(int tableId) {
+        return catalog.getTable(tableId).storageId()
+                != previous.getTable(tableId).storageId();
     }
 
     private void checkIndex(Index index) {

@@ -24,6 +24,8 @@ final class SessionFunctions {
             pg_my_temp_schema(): oid
             pg_relation_is_publishable(regclass): bool
             oidvectortypes(oidvector): text
+            pg_table_size(regclass): int8
+            pg_size_pretty(int8): text
             pg_get_expr(text, oid): text
             pg_get_expr(text, oid, bool): text
             pg_get_indexdef pg_get_constraintdef pg_get_viewdef pg_get_triggerdef pg_get_ruledef(oid): text

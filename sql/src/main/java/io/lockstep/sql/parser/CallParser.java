@@ -38,7 +38,8 @@ final class CallParser {
         }
         return switch (name) {
             case "extract" -> {
-                Term field = Term.Constant.of(tokens.readToken().text(), SqlType.TEXT);
+                Term field = Term.Constant.of(
+                        tokens.peek().isLabel() ? tokens.readLabel() : tokens.readString(), SqlType.TEXT);
                 tokens.expect("from");
                 yield Term.Call.of(name, List.of(field, TermParser.parse(tokens)));
             }

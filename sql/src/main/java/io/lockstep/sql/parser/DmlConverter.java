@@ -22,13 +22,19 @@ final class DmlConverter {
         return switch (node.getRule()) {
             case "insert" -> convertInsert(node);
             case "update" -> {
-                node.allowOnly("relationExprOptAlias setClauseList whereOrCurrentClause returningClause");
+                node.allowOnly("relationExprOptAlias setClauseList fromClause whereOrCurrentClause returningClause");
                 yield new Statement.Update(
-                        convertTarget(node, "relationExprOptAlias"), convertAssignments(node), convertWhere(node));
+                        convertTarget(node, "relationExprOptAlias"),
+                        convertAssignments(node),
+                        FromConverter.convertClause(node, "fromClause"),
+                        convertWhere(node));
             }
             case "delete" -> {
-                node.allowOnly("relationExprOptAlias whereOrCurrentClause returningClause");
-                yield new Statement.Delete(convertTarget(node, "relationExprOptAlias"), convertWhere(node));
+                node.allowOnly("relationExprOptAlias usingClause whereOrCurrentClause returningClause");
+                yield new Statement.Delete(
+                        convertTarget(node, "relationExprOptAlias"),
+                        FromConverter.convertClause(node, "usingClause"),
+                        convertWhere(node));
             }
             default -> new Statement.Select(QueryConverter.convert(node));
         };

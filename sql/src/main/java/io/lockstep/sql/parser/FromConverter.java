@@ -12,7 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class FromConverter {
     private FromConverter() {}
 
-    static FromItem convertList(GrammarNode list) {
+    /** Converts the FROM or USING clause {@code rule} of {@code parent}, if there is one. */
+    static @Nullable FromItem convertClause(GrammarNode parent, String rule) {
+        return parent.findChild(rule)
+                .map(clause -> convertList(clause.getChild("fromList")))
+                .orElse(null);
+    }
+
+    private static FromItem convertList(GrammarNode list) {
         FromItem last = convert(list.getChild("tableReference"), UnaryOperator.identity());
         return list.findChild("fromList")
                 .map(rest -> list.statement()

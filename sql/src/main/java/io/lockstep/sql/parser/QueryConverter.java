@@ -106,9 +106,7 @@ final class QueryConverter {
                 isDistinct,
                 isDistinct && selectList.accept("on") ? TermParser.parseParenthesizedList(selectList) : List.of(),
                 selectList.isAtEnd() && !isDistinct ? List.of() : parseSelectList(selectList),
-                node.findChild("fromClause")
-                        .map(clause -> FromConverter.convertList(clause.getChild("fromList")))
-                        .orElse(null),
+                FromConverter.convertClause(node, "fromClause"),
                 convertWhere(node),
                 node.readClause("groupClause", tokens -> tokens.readList(QueryConverter::parseGroupKey), "group", "by")
                         .orElse(List.of()),

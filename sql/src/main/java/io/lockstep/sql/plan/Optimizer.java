@@ -11,7 +11,22 @@ public final class Optimizer {
 
     /** Returns an equivalent plan with filters pushed down, join keys extracted and unused columns pruned. */
     public static Plan optimize(Plan plan) {
-        return simplify(ColumnPruner.prune(FilterPushdown.push(plan, List.of())));
+        return optimizeSubqueries(simplify(ColumnPruner.prune(FilterPushdown.push(plan, List.of()))));
+    }
+
+    /** Optimizes the plan of each subquery in {@code expression}. */
+    public static Expression optimizeSubqueries(Expression expression) {
+        return Expressions.rewrite(
+                expression,
+                node -> node instanceof Expression.Subquery subquery
+                        ? new Expression.Subquery(
+                                subquery.kind(), optimize(subquery.plan()), subquery.arguments(), subquery.type())
+                        : node);
+    }
+
+    private static Plan optimizeSubqueries(Plan plan) {
+        return Plans.mapExpressions(
+                Plans.mapInputs(plan, Optimizer::optimizeSubqueries), Optimizer::optimizeSubqueries);
     }
 
     /**
@@ -19,7 +34,7 @@ public final class Optimizer {
      * made total: every index of the view and every view above it must select the same rows among ties.
      */
     public static Plan optimizeView(Plan plan) {
-        return optimize(normalizeSorts(optimize(plan)));
+        return optimize(normalizeSorts(optimize(SubqueryDecorrelator.decorrelate(plan))));
     }
 
     private static Plan normalizeSorts(Plan plan) {

@@ -3,6 +3,7 @@ package io.lockstep.sql.plan;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.type.SqlType;
@@ -45,6 +46,17 @@ public final class Plans {
     /** Returns {@code input} filtered by all of {@code conjuncts}, of which there may be none. */
     public static Plan addFilter(Plan input, List<Expression> conjuncts) {
         return conjuncts.isEmpty() ? input : new Plan.Filter(input, Expressions.combineConjuncts(conjuncts));
+    }
+
+    /** Returns, of the rows with equal {@code distinctColumns}, only the first in {@code order}. */
+    public static Plan keepFirstRows(Plan input, List<Integer> distinctColumns, List<SortKey> order) {
+        Plan numbered = new Plan.Window(input, Plan.RankFunction.ROW_NUMBER, distinctColumns, order);
+        return new Plan.Filter(
+                numbered,
+                new Expression.Comparison(
+                        ComparisonOperator.EQUAL,
+                        Plans.getColumnReferences(numbered).getLast(),
+                        new Expression.Literal(1L, SqlType.BIGINT)));
     }
 
     /** Returns the optimized plan with views replaced by their queries, over the tables as {@code catalog} has them. */

@@ -52,6 +52,7 @@ public sealed interface Statement {
     record Update(
             Target target,
             List<Assignment> assignments,
+            @Nullable FromItem from,
             @Nullable Term where) implements Statement {
         @Override
         public String tag() {
@@ -59,7 +60,10 @@ public sealed interface Statement {
         }
     }
 
-    record Delete(Target target, @Nullable Term where) implements Statement {
+    record Delete(
+            Target target,
+            @Nullable FromItem using,
+            @Nullable Term where) implements Statement {
         @Override
         public String tag() {
             return "DELETE";

@@ -15,6 +15,7 @@ import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.type.SqlType;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,6 +71,9 @@ final class CatalogFunctions {
                 "oidvectortypes",
                 (_, arguments) -> ((List<?>) arguments[0])
                         .stream().map(oid -> formatType((Long) oid, -1)).collect(Collectors.joining(", ")));
+        // Sizes are not tracked per relation, so the size column of psql's listings is null.
+        functions.put("pg_table_size", (_, _) -> null);
+        functions.put("pg_size_pretty", (_, arguments) -> formatSize((Long) arguments[0]));
         functions.put("pg_get_serial_sequence", CatalogFunctions::getSerialSequence);
         functions.put(
                 "format_type",
@@ -161,6 +165,17 @@ final class CatalogFunctions {
             return Optional.of((long) SqlParser.parseType(name).oid());
         } catch (SqlException _) {
             return Optional.empty();
+        }
+    }
+
+    /** Uses the smallest unit in which the size is below 10,240. */
+    private static String formatSize(long byteCount) {
+        List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+        for (int exponent = 0; ; exponent++) {
+            long size = com.google.common.math.LongMath.divide(byteCount, 1L << (10 * exponent), RoundingMode.HALF_UP);
+            if ((size > -10_240 && size < 10_240) || exponent == units.size() - 1) {
+                return size + " " + units.get(exponent);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,10 +47,9 @@ final class AnalyzerTest {
             SELECT name SIMILAR TO 'a' FROM p | SIMILAR TO
             SELECT interval '1' day | DAY
             SELECT 1 FROM o WHERE (cid, id) IN (SELECT 1, 2) | row value
-            UPDATE o SET pid = 1 FROM p | UPDATE ... FROM
-            UPDATE o SET pid = (SELECT id FROM p WHERE p.id = o.id) | subquery
-            UPDATE o SET pid = nextval('p_id_seq') WHERE cid = 1 | sequence
-            DELETE FROM o USING p | DELETE ... USING
+            UPDATE o SET pid = 1 RETURNING (SELECT name FROM p WHERE p.id = pid) | subquery
+            UPDATE o SET pid = (SELECT pid + max(id) FROM p) | assigned column
+            WITH w AS (SELECT 1) UPDATE o SET pid = 1 | WITH
             DELETE FROM p WHERE id = 1 | across shard keys
             TRUNCATE p CASCADE | across shard keys
             MERGE INTO p USING o ON true WHEN MATCHED THEN DELETE | MERGE
@@ -156,6 +156,7 @@ final class AnalyzerTest {
             CREATE MATERIALIZED VIEW n AS SELECT id FROM v | DROP MATERIALIZED VIEW v | 2BP01
             DROP MATERIALIZED VIEW v | CREATE INDEX ON v (id) | 42P01
             ALTER TABLE p ADD a int | ALTER TABLE p ADD b int | 40001
+            CREATE TABLE n (a int PRIMARY KEY, b int, FOREIGN KEY (a, b) REFERENCES o) | TRUNCATE o | 0A000
             CREATE SEQUENCE n | CREATE TABLE n (id int) | 42P07
             CREATE SEQUENCE n | CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT * FROM v | 42P17
             """)
@@ -163,6 +164,16 @@ final class AnalyzerTest {
         CatalogChange staleChange = schema.bindChange(second);
         schema.apply(schema.bindChange(first));
         assertThatThrownBy(() -> schema.apply(staleChange)).satisfies(error -> assertSqlState(error, expectedSqlState));
+    }
+
+    @Test
+    void refusesViewsThatDoubleWithEachLevel() {
+        schema.apply(schema.bindChange("CREATE MATERIALIZED VIEW v0 AS TABLE p"));
+        assertThatThrownBy(() -> IntStream.range(0, 20)
+                        .forEach(level -> schema.apply(
+                                schema.bindChange("CREATE MATERIALIZED VIEW v%d AS TABLE v%d UNION ALL TABLE v%<d"
+                                        .formatted(level + 1, level)))))
+                .satisfies(error -> assertSqlState(error, SqlState.STATEMENT_TOO_COMPLEX));
     }
 
     private static void assertSqlState(Throwable error, String expected) {

@@ -32,6 +32,8 @@ final class ParserFuzzTest {
             SELECT CAST(id AS text) || tags[1], trim(BOTH 'x' FROM name), ARRAY[1, -2.5e1]::int[] FROM p, generate_series(1, 3) g WHERE name LIKE 'a%' OR g IS NOT NULL;
             INSERT INTO o AS t (cid, id) VALUES (1, 2), (1, DEFAULT) ON CONFLICT (cid, id) DO UPDATE SET qty = t.qty + excluded.qty WHERE t.id > 0 RETURNING *;
             UPDATE o SET (qty, pid) = (1, NULL) WHERE cid = ANY ($1) RETURNING id;
+            UPDATE o SET qty = (SELECT n FROM v WHERE v.pid = p.id) FROM p WHERE p.id = o.pid RETURNING name;
+            CREATE MATERIALIZED VIEW w AS SELECT * FROM p WHERE id IN (SELECT pid FROM v) AND NOT EXISTS (SELECT FROM o WHERE pid = p.id) LIMIT 3;
             EXPLAIN DELETE FROM o WHERE cid = 1 AND id >= (SELECT min(id) FROM p);
             ALTER TABLE o ADD COLUMN c int NOT NULL DEFAULT 1, ADD CONSTRAINT f FOREIGN KEY (cid) REFERENCES p ON DELETE CASCADE, ALTER qty TYPE numeric;
             DROP TABLE IF EXISTS p, o CASCADE;

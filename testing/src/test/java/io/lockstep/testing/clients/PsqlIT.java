@@ -56,6 +56,7 @@ final class PsqlIT extends ClientTestBase {
                         cluster.getUrl(0),
                         "\\l",
                         "\\dn",
+                        "\\dt+",
                         "\\du",
                         "\\d+ order_history",
                         "\\d customers_customer_id_seq"))

@@ -1,0 +1,113 @@
+package io.lockstep.sql.plan;
+
+import io.lockstep.sql.expression.ComparisonOperator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the filter conjuncts {@code [NOT] EXISTS (...)} and {@code IN (SELECT ...)} as joins, which a view can
+ * maintain. It handles subqueries that read the outer row only in equalities of their WHERE clause.
+ */
+final class SubqueryDecorrelator {
+    private final List<Expression> outerKeys = new ArrayList<>();
+    private final List<Expression> innerKeys = new ArrayList<>();
+
+    private SubqueryDecorrelator() {}
+
+    /** Requires that neither {@code plan} nor its subqueries are optimized yet. */
+    static Plan decorrelate(Plan plan) {
+        Plan node = Plans.mapInputs(plan, SubqueryDecorrelator::decorrelate);
+        if (!(node instanceof Plan.Filter filter)) {
+            return node;
+        }
+        Plan result = filter.input();
+        for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
+            Plan join = new SubqueryDecorrelator().convertConjunct(result, conjunct);
+            result = join != null ? join : new Plan.Filter(result, conjunct);
+        }
+        return result;
+    }
+
+    private @Nullable Plan convertConjunct(Plan input, Expression conjunct) {
+        if (conjunct instanceof Expression.ArrayComparison in
+                && !in.isAll()
+                && in.operator() == ComparisonOperator.EQUAL
+                && in.array() instanceof Expression.Subquery subquery
+                && subquery.kind() == Expression.SubqueryKind.ARRAY) {
+            outerKeys.add(in.left());
+            innerKeys.add(Plans.getColumnReferences(subquery.plan()).getFirst());
+            return createSemiJoin(input, subquery.plan(), false);
+        }
+        Expression operand = conjunct instanceof Expression.Not not ? not.operand() : conjunct;
+        if (operand instanceof Expression.Subquery subquery && subquery.kind() == Expression.SubqueryKind.EXISTS) {
+            return createSemiJoin(
+                    input,
+                    extractCorrelation(subquery.plan(), subquery.arguments()),
+                    conjunct instanceof Expression.Not);
+        }
+        return null;
+    }
+
+    /** Moves the equalities with {@code arguments} to the join keys, and returns the rows of the rest of the subquery. */
+    private Plan extractCorrelation(Plan subquery, List<Expression> arguments) {
+        if (subquery instanceof Plan.Project project) {
+            return extractCorrelation(project.input(), arguments);
+        }
+        if (!(subquery instanceof Plan.Filter filter)) {
+            return subquery;
+        }
+        List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+        conjuncts.removeIf(conjunct -> conjunct
+                        instanceof
+                        Expression.Comparison(ComparisonOperator operator, Expression first, Expression second)
+                && operator == ComparisonOperator.EQUAL
+                && (addKey(first, second, arguments) || addKey(second, first, arguments)));
+        return Plans.addFilter(filter.input(), conjuncts);
+    }
+
+    private boolean addKey(Expression outer, Expression inner, List<Expression> arguments) {
+        if (!isCorrelated(outer)
+                || isCorrelated(inner)
+                || !Expressions.getReferencedColumns(outer).isEmpty()) {
+            return false;
+        }
+        outerKeys.add(Expressions.rewrite(
+                outer,
+                node -> node instanceof Expression.OuterReference reference ? arguments.get(reference.index()) : node));
+        return innerKeys.add(inner);
+    }
+
+    private @Nullable Plan createSemiJoin(Plan input, Plan rows, boolean isNegated) {
+        if (innerKeys.isEmpty() || isCorrelated(rows)) {
+            return null;
+        }
+        Plan keys = new Plan.Aggregate(decorrelate(rows), innerKeys, List.of());
+        Plan join = new Plan.Join(
+                isNegated ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER,
+                input,
+                keys,
+                outerKeys,
+                Plans.getColumnReferences(keys),
+                Expressions.TRUE);
+        return new Plan.Project(
+                isNegated
+                        ? new Plan.Filter(
+                                join,
+                                new Expression.IsNull(
+                                        Plans.getColumnReferences(join).getLast()))
+                        : join,
+                Plans.getColumnReferences(input));
+    }
+
+    private static boolean isCorrelated(Plan plan) {
+        return Plans.getExpressions(plan).stream().anyMatch(SubqueryDecorrelator::isCorrelated)
+                || Plans.getInputs(plan).stream().anyMatch(SubqueryDecorrelator::isCorrelated);
+    }
+
+    private static boolean isCorrelated(Expression expression) {
+        return Expressions.anyMatch(expression, Expression.OuterReference.class::isInstance);
+    }
+}
