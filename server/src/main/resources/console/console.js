@@ -39,7 +39,9 @@ function createLabel(severity, text) {
 
 /** @param {string} id @param {(Node | string)[][]} rows */
 function renderTable(id, rows) {
-  getElement(id).replaceChildren(...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)))));
+  getElement(id).replaceChildren(
+    ...rows.map((cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)))),
+  );
 }
 
 /** @param {Status} status @returns {View[]} */
@@ -61,20 +63,38 @@ function createVerdict({ error, shards = [], nodes = [] }, views) {
     ["bad", "The status is incomplete", error ? [error] : []],
     ["bad", "The last audit found differences", findViews((view) => view.audit?.mismatch_count)],
     ["bad", "Views without a live replica", findViews((view) => view.positions.length === 0 && !view.build)],
-    ["bad", "Shards without a leader", shards.filter((shard) => shard.leader_node_id === null).map((shard) => shard.shard_id)],
+    [
+      "bad",
+      "Shards without a leader",
+      shards.filter((shard) => shard.leader_node_id === null).map((shard) => shard.shard_id),
+    ],
     ["warning", "Views that lag", findViews((view) => view.positions[0]?.lag_ms > MAX_HEALTHY_LAG_MS)],
-    ["warning", "Views are in step. Nodes that are not up", nodes.filter((node) => node.state !== "up").map((node) => node.node_id)],
+    [
+      "warning",
+      "Views are in step. Nodes that are not up",
+      nodes.filter((node) => node.state !== "up").map((node) => node.node_id),
+    ],
   ];
   const problem = problems.find(([, , subjects]) => subjects.length > 0);
-  return problem ? createLabel(problem[0], `${problem[1]}: ${problem[2].join(", ")}`) : createLabel("good", "All views are in step");
+  return problem
+    ? createLabel(problem[0], `${problem[1]}: ${problem[2].join(", ")}`)
+    : createLabel("good", "All views are in step");
 }
 
 /** @param {Position} position @param {Shard[]} shards */
 function createShardMark({ shard_id, applied_index, lag_ms }, shards) {
   const entriesBehind = Math.max(0, shards[shard_id].commit_index - applied_index);
   // Positions are as old as the last heartbeat, so under load a healthy view appears some entries behind.
-  const severity = shards[shard_id].leader_node_id === null ? "bad" : entriesBehind > 0 && lag_ms > MAX_HEALTHY_LAG_MS ? "warning" : "good";
-  return createElement("span", { className: `shard ${severity}`, title: `Shard ${shard_id}: ${entriesBehind} entries` });
+  const severity =
+    shards[shard_id].leader_node_id === null
+      ? "bad"
+      : entriesBehind > 0 && lag_ms > MAX_HEALTHY_LAG_MS
+        ? "warning"
+        : "good";
+  return createElement("span", {
+    className: `shard ${severity}`,
+    title: `Shard ${shard_id}: ${entriesBehind} entries`,
+  });
 }
 
 /** @param {Audit | undefined} audit */
@@ -91,46 +111,67 @@ function renderStatus(status) {
   const { nodes = [], shards = [] } = status;
   const views = listViews(status);
   getElement("verdict").replaceChildren(createVerdict(status, views));
-  renderTable("views", views.map(({ name, positions, audit, build }) => [
-    name,
-    String(positions[0]?.replica_count ?? 0),
-    positions[0]?.cut.toLocaleString() ?? "",
-    positions.length > 0 ? `${positions[0].lag_ms} ms` : "",
-    createElement("span", {}, ...positions.map((position) => createShardMark(position, shards))),
-    describeAudit(audit),
-    build ? createElement("progress", { max: Math.max(1, build.rows_total), value: build.rows_done }) : "complete",
-  ]));
-  renderTable("nodes", nodes.map((node) => [
-    String(node.node_id),
-    createLabel(node.state === "up" ? "good" : "bad", node.state),
-    String(shards.filter((shard) => shard.leader_node_id === node.node_id).length),
-    node.hosted_roles.replaceAll(",", ", "),
-    node.zone,
-    node.sql_address,
-  ]));
+  renderTable(
+    "views",
+    views.map(({ name, positions, audit, build }) => [
+      name,
+      String(positions[0]?.replica_count ?? 0),
+      positions[0]?.cut.toLocaleString() ?? "",
+      positions.length > 0 ? `${positions[0].lag_ms} ms` : "",
+      createElement("span", {}, ...positions.map((position) => createShardMark(position, shards))),
+      describeAudit(audit),
+      build ? createElement("progress", { max: Math.max(1, build.rows_total), value: build.rows_done }) : "complete",
+    ]),
+  );
+  renderTable(
+    "nodes",
+    nodes.map((node) => [
+      String(node.node_id),
+      createLabel(node.state === "up" ? "good" : "bad", node.state),
+      String(shards.filter((shard) => shard.leader_node_id === node.node_id).length),
+      node.hosted_roles.replaceAll(",", ", "),
+      node.zone,
+      node.sql_address,
+    ]),
+  );
 }
 
 /** @param {string} id @param {string[]} labels @param {number[][]} points the time, then one value for each label */
 function renderChart(id, labels, points) {
   const size = { width: getElement(id).clientWidth, height: 200 };
   const series = labels.map((label, index) => ({ label, stroke: SERIES_COLORS[index], width: 2 }));
-  const chart = charts.get(id) ?? new uPlot({ ...size, series: [{}, ...series], axes: [{}, { size: 70 }] }, [], getElement(id));
+  const chart =
+    charts.get(id) ?? new uPlot({ ...size, series: [{}, ...series], axes: [{}, { size: 70 }] }, [], getElement(id));
   charts.set(id, chart);
   chart.setSize(size);
-  chart.setData([points.map((point) => point[0]), ...labels.map((_, index) => points.map((point) => point[index + 1]))]);
+  chart.setData([
+    points.map((point) => point[0]),
+    ...labels.map((_, index) => points.map((point) => point[index + 1])),
+  ]);
 }
 
 /** @param {Status} status */
 function renderHistory({ shards = [], read_count, write_count, read_p99_ms, write_p99_ms }) {
   const commitCount = shards.reduce((sum, shard) => sum + shard.commit_index, 0);
-  samples.push({ seconds: Date.now() / 1000, counters: [read_count, write_count, commitCount], latencies: [read_p99_ms, write_p99_ms] });
+  samples.push({
+    seconds: Date.now() / 1000,
+    counters: [read_count, write_count, commitCount],
+    latencies: [read_p99_ms, write_p99_ms],
+  });
   samples.splice(0, samples.length - MAX_SAMPLE_COUNT);
   const rates = samples.slice(1).map(({ seconds, counters }, index) => {
     const previous = samples[index];
-    return [seconds, ...counters.map((count, kind) => Math.max(0, count - previous.counters[kind]) / (seconds - previous.seconds))];
+    return [
+      seconds,
+      ...counters.map((count, kind) => Math.max(0, count - previous.counters[kind]) / (seconds - previous.seconds)),
+    ];
   });
   renderChart("throughput", ["Reads here", "Writes here", "Cluster commits"], rates);
-  renderChart("latency", ["Reads", "Writes"], samples.map(({ seconds, latencies }) => [seconds, ...latencies]));
+  renderChart(
+    "latency",
+    ["Reads", "Writes"],
+    samples.map(({ seconds, latencies }) => [seconds, ...latencies]),
+  );
 }
 
 /** @param {string} authorization */

@@ -14,9 +14,20 @@ INSERT_ORDER = "INSERT INTO orders (customer_id, order_id) VALUES (%s, %s)"
 
 def check_types(connection):
     values = (
-        True, 1, 70_000, 2**40, 1.5, decimal.Decimal("-12.30"), b"\x00\xff", uuid.UUID(int=7), [1, None],
-        datetime.date(2030, 1, 2), datetime.datetime(2030, 1, 2, 3, 4, 5, 6), datetime.timedelta(days=1, seconds=2),
-        datetime.datetime(2030, 1, 2, tzinfo=datetime.timezone.utc), "naïve",
+        True,
+        1,
+        70_000,
+        2**40,
+        1.5,
+        decimal.Decimal("-12.30"),
+        b"\x00\xff",
+        uuid.UUID(int=7),
+        [1, None],
+        datetime.date(2030, 1, 2),
+        datetime.datetime(2030, 1, 2, 3, 4, 5, 6),
+        datetime.timedelta(days=1, seconds=2),
+        datetime.datetime(2030, 1, 2, tzinfo=datetime.timezone.utc),
+        "naïve",
     )
     for binary in (False, True):
         query = "SELECT " + ", ".join(["%b" if binary else "%t"] * len(values))

@@ -4,10 +4,13 @@ import sys
 
 from psycopg_pool import ConnectionPool
 
-with ConnectionPool(sys.argv[1], kwargs={"autocommit": True, "prepare_threshold": None}) as writers, \
-        ConnectionPool(sys.argv[2], kwargs={"prepare_threshold": None}) as readers:
+with ConnectionPool(sys.argv[1], kwargs={"autocommit": True, "prepare_threshold": None}) as writers, ConnectionPool(
+    sys.argv[2], kwargs={"prepare_threshold": None}
+) as readers:
     with writers.connection() as connection:
-        (customer_id,) = connection.execute("INSERT INTO customers (name) VALUES ('Edsger') RETURNING customer_id").fetchone()
+        (customer_id,) = connection.execute(
+            "INSERT INTO customers (name) VALUES ('Edsger') RETURNING customer_id"
+        ).fetchone()
 
     for order_id in range(1, 201):
         with writers.connection() as connection:

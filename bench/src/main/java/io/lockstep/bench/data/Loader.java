@@ -67,7 +67,25 @@ public final class Loader {
                 loadTable(table);
             }
             executeAll(connection, "views", after);
+            if (Servers.isLockstep(connection)) {
+                awaitViews();
+            }
         }
+    }
+
+    /** A load counts as done when every node's pages show it. */
+    private void awaitViews() throws SQLException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        for (int hostIndex = 0; hostIndex < url.hosts().size(); hostIndex++) {
+            try (Connection connection = url.connect(hostIndex);
+                    Statement statement = connection.createStatement()) {
+                statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '30min'");
+                statement.execute("SELECT * FROM product_page WHERE product_id = 1");
+                statement.execute("SELECT * FROM order_history WHERE customer_id = 1 LIMIT 1");
+                statement.execute("SELECT * FROM seller_dashboard WHERE seller_id = 1 LIMIT 1");
+            }
+        }
+        printDuration("catch-up", stopwatch);
     }
 
     private static List<String> translateViewsForPostgres(List<String> statements) throws IOException {
@@ -131,6 +149,10 @@ public final class Loader {
                 statement.execute(sql);
             }
         }
+        printDuration(stepName, stopwatch);
+    }
+
+    private static void printDuration(String stepName, Stopwatch stopwatch) {
         System.out.printf(
                 Locale.ROOT, "%-10s %6.1f s%n", stepName, stopwatch.elapsed().toNanos() / 1e9);
     }

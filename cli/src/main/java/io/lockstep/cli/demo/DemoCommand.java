@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
                 "Start a local cluster, load Nestmarket, run checked traffic, reprice the best seller, kill a node and verify the views.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int BEST_SELLER_ORDERS_PER_CUSTOMER = 15;
-    private static final int OPERATIONS_PER_SECOND_AND_CORE = 1000;
+    private static final int OPERATIONS_PER_SECOND_AND_CORE = 500;
     private static final int LOAD_CONNECTION_COUNT = 3;
     private static final Duration KILL_DELAY = Duration.ofSeconds(3);
 
@@ -109,7 +109,10 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     private static Report runTraffic(DatabaseUrl url, Scale scale, int warmupSeconds) throws Exception {
-        int rate = OPERATIONS_PER_SECOND_AND_CORE * Runtime.getRuntime().availableProcessors();
+        // Gentle, because the nodes and the client share the machine with whatever else runs on it.
+        long rate = Math.min(
+                scale.customerCount(),
+                (long) OPERATIONS_PER_SECOND_AND_CORE * Runtime.getRuntime().availableProcessors());
         RunOptions options = RunOptions.parse(
                 "--rate=" + rate,
                 "--warmup=" + warmupSeconds,

@@ -1,0 +1,84 @@
+package io.lockstep.testing;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.google.common.collect.Sets;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    /** A module may use only those on later lines. */
+    private static final List<List<String>> LAYERS = List.of(
+            List.of("cli"),
+            List.of("server", "bench"),
+            List.of("gateway", "controller", "shard", "projector", "view", "audit"),
+            List.of("protocol", "pgwire"),
+            List.of("sql"),
+            List.of("storage", "replication"),
+            List.of("runtime", "client"));
+
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.lockstep");
+
+    @Test
+    void dependenciesPointOneWay() {
+        Set<String> sameOrHigher = new LinkedHashSet<>(List.of("testing", "simulation"));
+        for (List<String> layer : LAYERS) {
+            sameOrHigher.addAll(layer);
+            for (String module : layer) {
+                noClasses()
+                        .that()
+                        .resideInAnyPackage(toPackages(List.of(module)))
+                        .should()
+                        .dependOnClassesThat()
+                        .resideInAnyPackage(toPackages(Sets.difference(sameOrHigher, Set.of(module))))
+                        .check(CLASSES);
+            }
+        }
+    }
+
+    @Test
+    void rolesReceiveTheirClockRandomnessNetworkAndDisk() {
+        List<String> modules = Stream.concat(LAYERS.get(2).stream(), Stream.of("protocol", "pgwire", "replication"))
+                .toList();
+        noClasses()
+                .that()
+                .resideInAnyPackage(toPackages(modules))
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(UUID.class, "randomUUID")
+                .orShould()
+                .callMethod(Thread.class, "start")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(ThreadLocalRandom.class, SecureRandom.class, ExecutorService.class, Path.class)
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "io.lockstep.runtime.system", "java.nio.channels..", "io.netty.channel..", "org.rocksdb..")
+                .check(CLASSES);
+    }
+
+    private static String[] toPackages(Collection<String> modules) {
+        return modules.stream().map(module -> "io.lockstep." + module + "..").toArray(String[]::new);
+    }
+}
