@@ -12,12 +12,12 @@ public final class ResultRow {
     private final int[] lengths = new int[MAX_COLUMN_COUNT];
     private final byte[] bytes;
 
-    ResultRow(byte[] bytes) {
+    public ResultRow(byte[] bytes) {
         this.bytes = bytes;
     }
 
     /** Points at the row at the position of {@code message}, which wraps this row's array. */
-    ResultRow wrap(ByteBuffer message) {
+    public ResultRow wrap(ByteBuffer message) {
         int columnCount = message.getShort();
         int offset = message.position();
         for (int column = 0; column < columnCount; column++) {
