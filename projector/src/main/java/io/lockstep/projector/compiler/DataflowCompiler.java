@@ -1,5 +1,7 @@
 package io.lockstep.projector.compiler;
 
+import io.lockstep.sql.plan.SortKey;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.LookupEncoder;
@@ -72,7 +74,7 @@ public final class DataflowCompiler {
     }
 
     private Fragment encodeSpine() {
-        Fragment input = plans.compileFor(layout.spine().input(), layout.spine().expressions());
+        Fragment input = plans.compileInputOf(layout.spine(), Lists.transform(layout.keys(), SortKey::column));
         ToIntFunction<Object[]> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
         return new Fragment(
                 ViewChanges.TYPES,
@@ -105,8 +107,8 @@ public final class DataflowCompiler {
                 Fragment references = compileReferences(lookup);
                 Fragment joined = builder.join(
                         Plan.JoinKind.INNER,
-                        new FragmentBuilder.JoinSide(builder.pairUpdates(rows, false), keyColumns, rows.columnCount()),
-                        new FragmentBuilder.JoinSide(references, keyColumns, references.columnCount()),
+                        new FragmentBuilder.JoinSide(builder.pairUpdates(rows, false), keyColumns),
+                        new FragmentBuilder.JoinSide(references, keyColumns),
                         Expressions.TRUE);
                 yield new RoutedRows(joined, row -> ((Long) row[row.length - 1]).intValue());
             }

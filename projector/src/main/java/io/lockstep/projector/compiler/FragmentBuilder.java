@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Composes operators, and ends a stage with an exchange when the next operator needs its rows partitioned otherwise. */
 final class FragmentBuilder {
     /** The rows of one side of a join, whose first {@code columnCount} columns appear in the output. */
-    record JoinSide(Fragment rows, List<Integer> keyColumns, int columnCount) {}
+    record JoinSide(Fragment rows, List<Integer> keyColumns, int columnCount, List<Integer> storedColumns) {
+JoinSide(Fragment rows, List<Integer> keyColumns) { this(rows, keyColumns, rows.columnCount(), Plans.getOrdinals(rows.columnCount())); }
+}
 
     private final int partitionCount;
     private final int shardCount;
@@ -182,7 +184,7 @@ final class FragmentBuilder {
     }
 
     private static JoinOperator.Input createJoinInput(JoinSide side, Operator operator, boolean isPreserved) {
-        return new JoinOperator.Input(operator, Ints.toArray(side.keyColumns()), side.columnCount(), isPreserved);
+        return new JoinOperator.Input(operator, Ints.toArray(side.keyColumns()), side.columnCount(), Ints.toArray(side.storedColumns()), isPreserved);
     }
 
     /** Brings the rows that are equal in {@code columns} to one partition. */

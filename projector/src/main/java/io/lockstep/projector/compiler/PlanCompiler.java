@@ -1,5 +1,8 @@
 package io.lockstep.projector.compiler;
 
+import com.google.common.collect.Lists;
+import java.util.stream.Stream;
+
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.TopKOperator;
 import io.lockstep.projector.operator.UnionOperator;
@@ -17,7 +20,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Translates a logical plan to incremental operators. */
+/**
+ * Translates a logical plan to incremental operators. A {@code clustering} lists output columns by which a join should
+ * order a fan-out. It never affects the result, but a view replica applies neighbouring keys faster than random ones.
+ */
 final class PlanCompiler {
     private final FragmentBuilder builder;
 
@@ -26,36 +32,41 @@ final class PlanCompiler {
     }
 
     Fragment compile(Plan plan) {
-        return compileFor(plan, Plans.getColumnReferences(plan));
+        return compileFor(plan, Plans.getColumnReferences(plan), List.of());
     }
 
-    /** Computes only the columns of {@code plan} that {@code expressions} use. */
-    Fragment compileFor(Plan plan, List<Expression> expressions) {
-        return compileColumns(plan, Expressions.addReferencedColumns(new BitSet(), expressions));
+    Fragment compileInputOf(Plan.Project project, List<Integer> clustering) {
+List<Integer> inputClustering = clustering.stream().flatMap(column -> Expressions.getReferencedColumns(project.expressions().get(column)).stream().boxed()).toList();
+return compileFor(project.input(), project.expressions(), inputClustering);
+}
+
+/** Computes only the columns of {@code plan} that {@code expressions} use. */
+    private Fragment compileFor(Plan plan, List<Expression> expressions, List<Integer> clustering) {
+        return compileColumns(plan, Expressions.addReferencedColumns(new BitSet(), expressions), clustering);
     }
 
-    private Fragment compileColumns(Plan plan, BitSet used) {
+    private Fragment compileColumns(Plan plan, BitSet used, List<Integer> clustering) {
         return switch (plan) {
             case Plan.TableScan scan -> compileScan(scan, used);
             case Plan.Values values -> compileValues(values);
             case Plan.Filter(Plan input, Expression predicate) ->
                 builder.filter(
-                        compileColumns(input, Expressions.addReferencedColumns(used, List.of(predicate))), predicate);
-            case Plan.Project project -> compileProjection(project.input(), nullUnused(project.expressions(), used));
-            case Plan.Join join -> compileJoin(join, used);
+                        compileColumns(input, Expressions.addReferencedColumns(used, List.of(predicate)), clustering), predicate);
+            case Plan.Project project -> compileProjection(project.input(), nullUnused(project.expressions(), used), clustering);
+            case Plan.Join join -> compileJoin(join, used, clustering);
             case Plan.Aggregate aggregate -> compileAggregate(aggregate, used);
             case Plan.Distinct distinct ->
                 builder.aggregate(compile(distinct.input()), plan.types().size(), List.of());
             case Plan.UnionAll union ->
                 builder.union(union.inputs().stream()
-                        .map(input -> compileColumns(input, used))
+                        .map(input -> compileColumns(input, used, clustering))
                         .toList());
-            case Plan.Sort sort -> compileColumns(sort.input(), used);
+            case Plan.Sort sort -> compileColumns(sort.input(), used, clustering);
             case Plan.Limit limit
             when limit.input() instanceof Plan.Project project ->
                 compileProjection(
                         new Plan.Limit(project.input(), limit.count(), limit.offset()),
-                        nullUnused(project.expressions(), used));
+                        nullUnused(project.expressions(), used), clustering);
             case Plan.Limit limit -> compileLimit(limit);
             default ->
                 throw new IllegalArgumentException(
@@ -85,7 +96,7 @@ final class PlanCompiler {
                 .toList());
     }
 
-    private Fragment compileProjection(Plan input, List<Expression> expressions) {
+    private Fragment compileProjection(Plan input, List<Expression> expressions, List<Integer> clustering) {
         if (input instanceof Plan.TableScan scan
                 && expressions.stream().allMatch(Expression.Column.class::isInstance)) {
             return compile(new Plan.TableScan(
@@ -94,33 +105,35 @@ final class PlanCompiler {
                             .map(column -> scan.columns().get(((Expression.Column) column).index()))
                             .toList()));
         }
-        return builder.project(compileFor(input, expressions), expressions);
+        return builder.project(compileInputOf(new Plan.Project(input, expressions), clustering), expressions);
     }
 
-    private Fragment compileJoin(Plan.Join join, BitSet used) {
+    private Fragment compileJoin(Plan.Join join, BitSet used, List<Integer> clustering) {
         BitSet stored = Expressions.addReferencedColumns(used, List.of(join.residual()));
         int leftWidth = join.left().types().size();
         return builder.join(
                 join.kind(),
                 compileJoinSide(
-                        join.left(), join.leftKeys(), stored.get(0, leftWidth), join.kind() == Plan.JoinKind.FULL),
+                        join.left(), join.leftKeys(), stored.get(0, leftWidth), clustering, join.kind() == Plan.JoinKind.FULL),
                 compileJoinSide(
                         join.right(),
                         join.rightKeys(),
-                        stored.get(leftWidth, join.types().size()),
+                        stored.get(leftWidth, join.types().size()), Lists.transform(clustering, column -> column - leftWidth),
                         join.kind() != Plan.JoinKind.INNER),
                 join.residual());
     }
 
     private FragmentBuilder.JoinSide compileJoinSide(
-            Plan input, List<Expression> keys, BitSet stored, boolean isNullExtended) {
+            Plan input, List<Expression> keys, BitSet stored, List<Integer> clustering, boolean isNullExtended) {
         List<Expression> columns = new ArrayList<>(nullUnused(Plans.getColumnReferences(input), stored));
         keys.stream().filter(key -> !columns.contains(key)).forEachOrdered(columns::add);
-        Fragment rows = builder.pairUpdates(compileProjection(input, columns), isNullExtended);
+        List<Integer> ownClustering = clustering.stream().filter(column -> column >= 0 && stored.get(column)).toList();
+List<Integer> storedColumns = Stream.concat(ownClustering.stream(), stored.stream().boxed()).distinct().toList();
+Fragment rows = builder.pairUpdates(compileProjection(input, columns, ownClustering), isNullExtended);
         return new FragmentBuilder.JoinSide(
                 rows,
                 keys.stream().map(columns::indexOf).toList(),
-                input.types().size());
+                input.types().size(), storedColumns);
     }
 
     private Fragment compileAggregate(Plan.Aggregate aggregate, BitSet used) {
@@ -136,7 +149,7 @@ final class PlanCompiler {
             columns.add(used.get(columns.size()) ? argument : ignored);
         }
         return builder.aggregate(
-                compileProjection(aggregate.input(), columns),
+                compileProjection(aggregate.input(), columns, List.of()),
                 aggregate.groupKeys().size(),
                 aggregate.aggregates());
     }

@@ -1,5 +1,7 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.runtime.codec.ByteWriter;
+
 import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
@@ -20,9 +22,10 @@ public final class JoinOperator extends BufferingOperator {
      * One input.
      *
      * @param columnCount how many leading columns appear in the output; computed keys may follow them
+     * @param storedColumns the output columns that are used; the matches of a key are clustered by them, in order
      * @param isPreserved whether rows without a match appear null-extended
      */
-    public record Input(Operator operator, int[] keyColumns, int columnCount, boolean isPreserved) {}
+    public record Input(Operator operator, int[] keyColumns, int columnCount, int[] storedColumns, boolean isPreserved) {}
 
     /** {@code matchCounts} is used only for a preserved input with a residual, where the count differs by row. */
     private record Side(Input input, MultisetTable rows, MultisetTable matchCounts, int outputOffset) {}
@@ -32,7 +35,8 @@ public final class JoinOperator extends BufferingOperator {
     private final Side right;
     private final @Nullable Evaluator residual;
     private final int columnCount;
-    private boolean isRightComplete;
+    private final ByteWriter buffer = new ByteWriter();
+private boolean isRightComplete;
     private @Nullable Probe probe;
 
     public JoinOperator(StepContext context, StageState state, Input left, Input right, @Nullable Evaluator residual) {
@@ -85,7 +89,22 @@ public final class JoinOperator extends BufferingOperator {
         return extended;
     }
 
-    private boolean satisfiesResidual(Object[] joined, long weight) {
+    private byte[] encodeStoredRow(Side side, Object[] row) {
+buffer.reset();
+for (int column : side.input().storedColumns()) { RowCodec.writeValue(buffer, row[column]); }
+return buffer.toByteArray();
+}
+
+private static Object[] decodeStoredRow(Side side, byte[] stored, Object[] output) {
+int offset = 0;
+for (int column : side.input().storedColumns()) {
+output[side.outputOffset() + column] = RowCodec.readValue(stored, offset);
+offset = RowCodec.skipField(stored, offset);
+}
+return output;
+}
+
+private boolean satisfiesResidual(Object[] joined, long weight) {
         try {
             return residual == null || residual.test(joined, EvaluationContext.EMPTY);
         } catch (SqlException e) {
@@ -108,7 +127,7 @@ public final class JoinOperator extends BufferingOperator {
         Probe(Side side, Side other, Object[] row, long weight) {
             this.side = side;
             this.other = other;
-            this.row = Arrays.copyOf(row, side.input().columnCount());
+            this.row = row;
             this.weight = weight;
             key = KeyCodec.encodeColumns(row, side.input().keyColumns());
             ownSideWeight = other.input().isPreserved() ? side.rows().get(key).totalWeight() : 0;
@@ -123,22 +142,19 @@ public final class JoinOperator extends BufferingOperator {
             long otherWeight = candidate.weight();
             candidate = candidate.advance();
 
-            Object[] otherRow = new Object[other.input().columnCount()];
-            RowCodec.decodeInto(otherBytes, 0, otherBytes.length, null, otherRow);
-            Object[] joined = extendWithNulls(side, row);
-            System.arraycopy(otherRow, 0, joined, other.outputOffset(), otherRow.length);
+            Object[] joined = decodeStoredRow(other, otherBytes, extendWithNulls(side, row));
             long joinedWeight = Math.multiplyExact(weight, otherWeight);
             if (satisfiesResidual(joined, joinedWeight)) {
                 matchCount += otherWeight;
                 if (other.input().isPreserved()) {
-                    updateNullExtension(otherBytes, otherRow, otherWeight);
+                    updateNullExtension(otherBytes, otherWeight);
                 }
                 enqueue(joined, joinedWeight);
             }
             return true;
         }
 
-        private void updateNullExtension(byte[] otherBytes, Object[] otherRow, long otherWeight) {
+        private void updateNullExtension(byte[] otherBytes,  long otherWeight) {
             long oldMatchCount = ownSideWeight;
             if (residual != null) {
                 SortedMultiset matchCounts = other.matchCounts().get(key);
@@ -146,14 +162,14 @@ public final class JoinOperator extends BufferingOperator {
                 matchCounts.add(otherBytes, weight);
             }
             if (oldMatchCount == 0) {
-                enqueue(extendWithNulls(other, otherRow), -otherWeight);
+                enqueue(decodeStoredRow(other, otherBytes, new Object[columnCount]), -otherWeight);
             } else if (oldMatchCount + weight == 0) {
-                enqueue(extendWithNulls(other, otherRow), otherWeight);
+                enqueue(decodeStoredRow(other, otherBytes, new Object[columnCount]), otherWeight);
             }
         }
 
         void finish() {
-            byte[] rowBytes = RowCodec.encode(row);
+            byte[] rowBytes = encodeStoredRow(side, row);
             SortedMultiset rows = side.rows().get(key);
             rows.add(rowBytes, weight);
             if (!side.input().isPreserved()) {
