@@ -85,9 +85,7 @@ final class Checkpointer {
 
     private boolean isDue(boolean isInStep) {
         long dirtyBytes = state.dirtyBytes() + output.unwrittenBytes();
-        long limitBytes = services.scheduler().dirtyLimitBytes();
-        return output.unwrittenBytes() > MAX_UNWRITTEN_OUTPUT_BYTES
-                || (isInStep ? dirtyBytes > limitBytes : dirtyBytes > limitBytes / 2 || (isRequested && !isWriting));
+        return output.unwrittenBytes() > MAX_UNWRITTEN_OUTPUT_BYTES || dirtyBytes > services.scheduler().getDirtyLimitBytes(isInStep) || (isRequested && !isInStep && !isWriting);
     }
 
     private PendingWrite startCheckpoint(long completedCut) {
@@ -108,7 +106,7 @@ final class Checkpointer {
     private PendingWrite startSpill(long currentCut) {
         StoreUpdate update = new StoreUpdate();
         writeOutput(currentCut, update);
-        if (state.dirtyBytes() <= services.scheduler().dirtyLimitBytes() * 3 / 4) {
+        if (state.dirtyBytes() <= services.scheduler().getDirtyLimitBytes(true) * 3 / 4) {
             return new PendingWrite(update, null);
         }
         update.delete(stageId.toCheckpointKey());

@@ -124,7 +124,9 @@ public final class Stage implements StepContext {
         output.writeError(error, weight);
     }
 
-    /** Runs steps up to {@code latestCut}. A failure stops only this stage, because its state can be recomputed. */
+    boolean isInStep() { return isInStep; }
+
+/** Runs steps up to {@code latestCut}. A failure stops only this stage, because its state can be recomputed. */
     Outcome runSlice(long latestCut) {
         workCount = 0;
         isSliceOver = false;

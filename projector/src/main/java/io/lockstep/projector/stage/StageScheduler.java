@@ -28,7 +28,7 @@ public final class StageScheduler {
     private final long dirtyBudgetBytes;
     private final ArrayDeque<Stage> waitingStages = new ArrayDeque<>();
     private final ArrayDeque<Stage> backloggedStages = new ArrayDeque<>();
-    private long dirtyLimitBytes;
+    private int stageCount; private int openStepCount;
     private boolean isRoundScheduled;
     private boolean isBacklogScheduled;
 
@@ -58,26 +58,24 @@ public final class StageScheduler {
         return loop.nowNanos();
     }
 
-    long dirtyLimitBytes() {
-        return dirtyLimitBytes;
-    }
+    /** Returns how much a stage may leave unwritten. The steps that span slices share a further allowance. */
+long getDirtyLimitBytes(boolean isInStep) {
+long limitBytes = divideDirtyBudget(stageCount);
+return isInStep ? limitBytes + divideDirtyBudget(openStepCount) : limitBytes;
+}
 
     void add(Stage stage) {
         waitingStages.add(stage);
-        divideDirtyBudget();
+        stageCount++;
         wake();
     }
 
     void remove(Stage stage) {
-        waitingStages.remove(stage);
-        backloggedStages.remove(stage);
-        divideDirtyBudget();
+        if (waitingStages.remove(stage) || backloggedStages.remove(stage)) { stageCount--; openStepCount -= stage.isInStep() ? 1 : 0; }
     }
 
-    private void divideDirtyBudget() {
-        int stageCount = Math.max(1, waitingStages.size() + backloggedStages.size());
-        dirtyLimitBytes = Math.clamp(dirtyBudgetBytes / 2 / stageCount, MIN_DIRTY_LIMIT_BYTES, MAX_DIRTY_LIMIT_BYTES);
-    }
+    /** Each of the two allowances is a quarter of the budget, because as much again may be in flight. */
+private long divideDirtyBudget(int shareCount) { return Math.clamp(dirtyBudgetBytes / 4 / Math.max(1, shareCount), MIN_DIRTY_LIMIT_BYTES, MAX_DIRTY_LIMIT_BYTES); }
 
     private void runWaitingStages() {
         isRoundScheduled = false;
@@ -100,7 +98,9 @@ public final class StageScheduler {
     }
 
     private void runSlice(Stage stage) {
-        Stage.Outcome outcome = stage.runSlice(latestCut.getAsLong());
+        boolean wasInStep = stage.isInStep();
+Stage.Outcome outcome = stage.runSlice(latestCut.getAsLong());
+openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
         (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
     }
 
