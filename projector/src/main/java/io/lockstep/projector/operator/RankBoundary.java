@@ -18,7 +18,7 @@ final class RankBoundary extends StateEntry {
     /** Zero while the multiset has fewer than n rows. */
     private long copyCount;
 
-    RankBoundary(StateTable<?> table, ByteKey key) {
+    RankBoundary(StateTable<?> table, byte[] key) {
         super(table, key);
     }
 

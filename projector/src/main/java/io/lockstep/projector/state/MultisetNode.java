@@ -31,7 +31,7 @@ final class MultisetNode extends StateEntry {
     private byte[] elements = NO_BYTES;
     private int[] endOffsets = NO_OFFSETS;
 
-    MultisetNode(StateTable<?> table, ByteKey key) {
+    MultisetNode(StateTable<?> table, byte[] key) {
         super(table, key);
     }
 

@@ -24,7 +24,7 @@ public final class StageState {
     }
 
     /** Creates the next table. Tables are numbered in creation order, which is therefore part of the stored format. */
-    public <E extends StateEntry> StateTable<E> createTable(BiFunction<StateTable<E>, ByteKey, E> entryFactory) {
+    public <E extends StateEntry> StateTable<E> createTable(BiFunction<StateTable<E>, byte[], E> entryFactory) {
         ByteWriter tablePrefix = new ByteWriter();
         tablePrefix.writeBytes(prefix);
         tablePrefix.writeVarInt(tableCount++);

@@ -1,5 +1,7 @@
 package io.lockstep.projector.state;
 
+import org.jspecify.annotations.Nullable;
+
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.ByteKey;
@@ -9,20 +11,22 @@ import io.lockstep.storage.ByteKey;
  * in a later slice, {@link #pin} it.
  */
 public abstract class StateEntry {
-    /** The entry, its key objects and its hash table node. */
-    private static final int OVERHEAD_BYTES = 128;
+    /** The entry, its key array, and its slots in the hash table and the queues. */
+private static final int OVERHEAD_BYTES = 88;
 
     final StateTable<?> table;
-    final ByteKey key;
+    final long fingerprint;
+private final byte[] key;
+@Nullable StateEntry nextInBucket;
     boolean isDirty;
     boolean isReferenced;
     boolean isQueuedForEviction;
     int pinCount;
     int accountedBytes;
 
-    protected StateEntry(StateTable<?> table, ByteKey key) {
+    protected StateEntry(StateTable<?> table, byte[] key) {
         this.table = table;
-        this.key = key;
+        this.key = key; fingerprint = StateTable.computeFingerprint(key);
     }
 
     /** Returns whether the entry equals an absent one, so that its key is deleted from the store. */
@@ -37,7 +41,7 @@ public abstract class StateEntry {
     protected abstract int estimateBytes();
 
     public final byte[] keyBytes() {
-        return key.bytes();
+        return key;
     }
 
     /** Must follow every modification. */
@@ -58,7 +62,7 @@ public abstract class StateEntry {
 
     /** Returns the growth in bytes since the previous call. */
     final int updateAccounting() {
-        int growth = OVERHEAD_BYTES + key.bytes().length + estimateBytes() - accountedBytes;
+        int growth = OVERHEAD_BYTES + key.length + estimateBytes() - accountedBytes;
         accountedBytes += growth;
         table.state().addCachedBytes(growth);
         return growth;

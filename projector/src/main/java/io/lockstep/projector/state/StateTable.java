@@ -1,66 +1,120 @@
 package io.lockstep.projector.state;
 
-import com.google.common.primitives.Bytes;
-import io.lockstep.runtime.codec.ByteReader;
-import io.lockstep.storage.ByteKey;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.function.BiFunction;
+import io.lockstep.runtime.codec.ByteReader;
+import com.google.common.primitives.Bytes;
+import io.lockstep.storage.KeyCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A map from key bytes to entries, for one operator. An absent key reads as an empty entry. */
+/**
+ * A map from key bytes to entries, for one operator. An absent key reads as an empty entry. The entries themselves are
+ * the hash chains, and a short key is compared by its fingerprint alone, so a hit costs two cache misses.
+ */
 public final class StateTable<E extends StateEntry> {
+    private static final int MAX_INLINE_KEY_BYTES = Long.BYTES - 1;
+
     private final StageState state;
     private final byte[] prefix;
-    private final BiFunction<StateTable<E>, ByteKey, E> entryFactory;
-    private final Map<ByteKey, E> entries = new HashMap<>();
+    private final BiFunction<StateTable<E>, byte[], E> entryFactory;
+    private @Nullable StateEntry[] buckets = new StateEntry[8];
+    private int entryCount;
 
     /** While false, every stored key is cached, so a miss needs no read. */
     private boolean hasUncachedKeys;
 
-    StateTable(
-            StageState state,
-            byte[] prefix,
-            boolean hasStoredKeys,
-            BiFunction<StateTable<E>, ByteKey, E> entryFactory) {
+    StateTable(StageState state, byte[] prefix, boolean hasStoredKeys, BiFunction<StateTable<E>, byte[], E> entryFactory) {
         this.state = state;
         this.prefix = prefix;
         this.hasUncachedKeys = hasStoredKeys;
         this.entryFactory = entryFactory;
     }
 
-    public E get(byte[] keyBytes) {
-        ByteKey key = new ByteKey(keyBytes);
-        E entry = entries.get(key);
-        if (entry == null) {
-            return load(key);
+    @SuppressWarnings("unchecked") // Only entryFactory creates entries.
+    public E get(byte[] key) {
+        long fingerprint = computeFingerprint(key);
+        for (StateEntry entry = buckets[getBucketIndex(fingerprint)]; entry != null; entry = entry.nextInBucket) {
+            if (entry.fingerprint == fingerprint && (key.length <= MAX_INLINE_KEY_BYTES || Arrays.equals(entry.keyBytes(), key))) {
+                entry.isReferenced = true;
+                return (E) entry;
+            }
         }
-        entry.isReferenced = true;
-        return entry;
+        return load(key);
     }
 
-    private E load(ByteKey key) {
+    /** Touches the entries of {@code keys} in a loop short enough for the processor to overlap their cache misses. */
+    public void prefetch(List<byte[]> keys) {
+        int[] bucketIndexes = new int[keys.size()];
+        for (int i = 0; i < bucketIndexes.length; i++) {
+            bucketIndexes[i] = getBucketIndex(computeFingerprint(keys.get(i)));
+        }
+        for (int bucketIndex : bucketIndexes) {
+            StateEntry entry = buckets[bucketIndex];
+            if (entry != null) {
+                entry.isReferenced |= entry.nextInBucket == null;
+            }
+        }
+    }
+
+    StageState state() { return state; }
+
+    byte[] toStoreKey(byte[] key) { return Bytes.concat(prefix, key); }
+
+    void evict(StateEntry evicted) {
+        int bucketIndex = getBucketIndex(evicted.fingerprint);
+        StateEntry chain = buckets[bucketIndex];
+        buckets[bucketIndex] = null;
+        linkChain(chain, evicted);
+        entryCount--;
+        hasUncachedKeys |= !evicted.isEmpty();
+        state.addCachedBytes(-evicted.accountedBytes);
+    }
+
+    /** Returns a short key itself behind a marker bit, or the hash of a longer one with the sign bit set. */
+    static long computeFingerprint(byte[] key) {
+        if (key.length > MAX_INLINE_KEY_BYTES) {
+            return KeyCodec.hash(key) | Long.MIN_VALUE;
+        }
+        long packed = 1;
+        for (byte value : key) {
+            packed = (packed << Byte.SIZE) | Byte.toUnsignedLong(value);
+        }
+        return packed;
+    }
+
+    private E load(byte[] key) {
         E entry = entryFactory.apply(this, key);
         byte[] stored = hasUncachedKeys ? state.cache().readStored(toStoreKey(key)) : null;
         if (stored != null) {
             entry.read(new ByteReader(stored));
         }
-        entries.put(key, entry);
+        if (++entryCount > buckets.length / 2) {
+            @Nullable StateEntry[] chains = buckets;
+            buckets = new StateEntry[chains.length * 2];
+            for (StateEntry chain : chains) {
+                linkChain(chain, null);
+            }
+        }
+        linkChain(entry, null);
         entry.updateAccounting();
         state.cache().offerForEviction(entry);
         return entry;
     }
 
-    StageState state() {
-        return state;
+    private void linkChain(@Nullable StateEntry chain, @Nullable StateEntry excluded) {
+        for (StateEntry entry = chain; entry != null; ) {
+            StateEntry next = entry.nextInBucket;
+            if (!entry.equals(excluded)) {
+                int bucketIndex = getBucketIndex(entry.fingerprint);
+                entry.nextInBucket = buckets[bucketIndex];
+                buckets[bucketIndex] = entry;
+            }
+            entry = next;
+        }
     }
 
-    byte[] toStoreKey(ByteKey key) {
-        return Bytes.concat(prefix, key.bytes());
-    }
-
-    void evict(StateEntry entry) {
-        entries.remove(entry.key);
-        hasUncachedKeys |= !entry.isEmpty();
-        state.addCachedBytes(-entry.accountedBytes);
+    private int getBucketIndex(long fingerprint) {
+        return (int) it.unimi.dsi.fastutil.HashCommon.mix(fingerprint) & (buckets.length - 1);
     }
 }

@@ -20,7 +20,7 @@ public final class WriteBack {
             StateEntry entry = entries.get(encodedCount);
             entry.isDirty = false;
             remainingBytes -= entry.accountedBytes;
-            byte[] storeKey = entry.table.toStoreKey(entry.key);
+            byte[] storeKey = entry.table.toStoreKey(entry.keyBytes());
             if (entry.isEmpty()) {
                 update.delete(storeKey);
             } else {

@@ -1,5 +1,7 @@
 package io.lockstep.projector.operator.aggregate;
 
+import java.util.ArrayList;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * group keys and then one argument per aggregate; a null argument is ignored.
  */
 public final class AggregateOperator extends BufferingOperator {
-    private final StepContext context;
+    private static final int BATCH_SIZE = 32;
+
+private final StepContext context;
     private final Operator input;
     private final int[] keyColumns;
     private final Accumulator[] accumulators;
@@ -33,7 +37,8 @@ public final class AggregateOperator extends BufferingOperator {
     /** The spellings of each group's keys, if equal keys can differ (1.0 and 1.00). */
     private final @Nullable MultisetTable keyVariants;
 
-    private boolean needsInitialRow;
+    private final List<byte[]> batchKeys = new ArrayList<>(BATCH_SIZE); private final Object[][] batchRows = new Object[BATCH_SIZE][]; private final long[] batchWeights = new long[BATCH_SIZE];
+private boolean needsInitialRow;
     private boolean isInputComplete;
 
     /** Without keys there is one group, even for no rows; {@code ownsEmptyKey} tells if it is in this partition. */
@@ -59,16 +64,12 @@ public final class AggregateOperator extends BufferingOperator {
     protected PollResult advance() {
         if (needsInitialRow) {
             needsInitialRow = false;
-            accumulate(new Object[accumulators.length], 0);
+            accumulate(new byte[0], new Object[accumulators.length], 0);
         }
         while (!isInputComplete) {
-            PollResult result = input.poll();
-            if (result == PollResult.PENDING) {
-                return result;
-            } else if (result == PollResult.CHANGE) {
-                accumulate(input.row(), input.weight());
-            }
-            isInputComplete = result == PollResult.END;
+            PollResult result = accumulateBatch();
+if (result == PollResult.PENDING) { return result; }
+isInputComplete = result == PollResult.END;
         }
         if (context.shouldYield()) {
             return PollResult.PENDING;
@@ -82,8 +83,21 @@ public final class AggregateOperator extends BufferingOperator {
         return PollResult.CHANGE;
     }
 
-    private void accumulate(Object[] row, long weight) {
-        Group group = groups.get(KeyCodec.encodeColumns(row, keyColumns));
+    /** Reads several rows before it updates their groups, so that the groups can be prefetched together. */
+private PollResult accumulateBatch() {
+PollResult result = PollResult.CHANGE;
+while (batchKeys.size() < BATCH_SIZE && (result = input.poll()) == PollResult.CHANGE) {
+batchRows[batchKeys.size()] = input.row();
+batchWeights[batchKeys.size()] = input.weight();
+batchKeys.add(KeyCodec.encodeColumns(input.row(), keyColumns));
+}
+groups.prefetch(batchKeys);
+for (int i = 0; i < batchKeys.size(); i++) { accumulate(batchKeys.get(i), batchRows[i], batchWeights[i]); }
+batchKeys.clear();
+return result;
+}
+
+private void accumulate(byte[] key, Object[] row, long weight) { Group group = groups.get(key);
         if (!group.isChanged) {
             group.isChanged = true;
             boolean hadOutput = hasOutput(group) && !context.isInitialStep();

@@ -18,7 +18,7 @@ final class Group extends StateEntry {
     /** Whether the group changed in the current step and its new result has not been emitted yet. */
     boolean isChanged;
 
-    Group(StateTable<?> table, ByteKey key, int counterCount, int valueCount) {
+    Group(StateTable<?> table, byte[] key, int counterCount, int valueCount) {
         super(table, key);
         counters = new long[counterCount];
         values = valueCount == 0 ? NO_VALUES : new Object[valueCount];

@@ -24,7 +24,7 @@ final class GroupLayout {
         return valueCount++;
     }
 
-    Group createGroup(StateTable<Group> table, ByteKey key) {
+    Group createGroup(StateTable<Group> table, byte[] key) {
         return new Group(table, key, counterCount, valueCount);
     }
 
