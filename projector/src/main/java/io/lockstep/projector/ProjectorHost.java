@@ -47,6 +47,12 @@ public final class ProjectorHost {
     private static final int LANE = Service.PROJECTOR.lane();
     private static final long CHECKPOINT_INTERVAL_NANOS = SECONDS.toNanos(5);
 
+    /**
+     * A stage checkpoints in one of this many intervals. Storing a group costs several times as much as updating it, so
+     * rare checkpoints save CPU; the price is a longer replay after a restart, while a sibling serves the streams.
+     */
+    private static final int INTERVALS_PER_CHECKPOINT = 4;
+
     /** Lets the requested checkpoints be written first, so that one flush makes them all durable. */
     private static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
@@ -64,6 +70,7 @@ public final class ProjectorHost {
     private final Set<PartitionId> deletingPartitions = new HashSet<>();
     private volatile List<ProjectorReplica> publishedReplicas = List.of();
     private volatile boolean isStarted;
+    private long intervalCount;
 
     /** Starts the role. {@code memoryBytes} bounds the cached operator state and the unwritten output. */
     public ProjectorHost(
@@ -178,7 +185,11 @@ public final class ProjectorHost {
     private void requestCheckpoints() {
         // The output of the retained cut itself is kept: for a build it is the initial content.
         long firstNeededCut = cluster.metadata().retainedCut().number();
-        listStages().forEach(stage -> stage.requestCheckpoint(firstNeededCut));
+        intervalCount++;
+        listStages()
+                .filter(stage -> !stage.hasDurableCheckpoint()
+                        || (intervalCount + stage.id().dataflowId()) % INTERVALS_PER_CHECKPOINT == 0)
+                .forEach(stage -> stage.requestCheckpoint(firstNeededCut));
         services.stages().publisher().expireSubscribers();
         loop.schedule(FLUSH_DELAY_NANOS, this::flushCheckpoints);
     }

@@ -74,6 +74,10 @@ final class StageReplica implements OperatorResources {
         return status;
     }
 
+    boolean hasDurableCheckpoint() {
+        return status.durableCut() >= definition.startCut().number();
+    }
+
     void requestCheckpoint(long firstNeededCut) {
         stage.requestCheckpoint(firstNeededCut);
     }

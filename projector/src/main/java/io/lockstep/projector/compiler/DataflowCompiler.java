@@ -1,7 +1,5 @@
 package io.lockstep.projector.compiler;
 
-import io.lockstep.sql.plan.SortKey;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.LookupEncoder;
@@ -16,6 +14,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;

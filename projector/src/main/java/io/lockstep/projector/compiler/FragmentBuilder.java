@@ -34,8 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class FragmentBuilder {
     /** The rows of one side of a join, whose first {@code columnCount} columns appear in the output. */
     record JoinSide(Fragment rows, List<Integer> keyColumns, int columnCount, List<Integer> storedColumns) {
-JoinSide(Fragment rows, List<Integer> keyColumns) { this(rows, keyColumns, rows.columnCount(), Plans.getOrdinals(rows.columnCount())); }
-}
+        JoinSide(Fragment rows, List<Integer> keyColumns) {
+            this(rows, keyColumns, rows.columnCount(), Plans.getOrdinals(rows.columnCount()));
+        }
+    }
 
     private final int partitionCount;
     private final int shardCount;
@@ -184,7 +186,12 @@ JoinSide(Fragment rows, List<Integer> keyColumns) { this(rows, keyColumns, rows.
     }
 
     private static JoinOperator.Input createJoinInput(JoinSide side, Operator operator, boolean isPreserved) {
-        return new JoinOperator.Input(operator, Ints.toArray(side.keyColumns()), side.columnCount(), Ints.toArray(side.storedColumns()), isPreserved);
+        return new JoinOperator.Input(
+                operator,
+                Ints.toArray(side.keyColumns()),
+                side.columnCount(),
+                Ints.toArray(side.storedColumns()),
+                isPreserved);
     }
 
     /** Brings the rows that are equal in {@code columns} to one partition. */

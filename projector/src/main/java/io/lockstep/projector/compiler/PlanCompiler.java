@@ -1,8 +1,6 @@
 package io.lockstep.projector.compiler;
 
 import com.google.common.collect.Lists;
-import java.util.stream.Stream;
-
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.TopKOperator;
 import io.lockstep.projector.operator.UnionOperator;
@@ -18,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +35,16 @@ final class PlanCompiler {
     }
 
     Fragment compileInputOf(Plan.Project project, List<Integer> clustering) {
-List<Integer> inputClustering = clustering.stream().flatMap(column -> Expressions.getReferencedColumns(project.expressions().get(column)).stream().boxed()).toList();
-return compileFor(project.input(), project.expressions(), inputClustering);
-}
+        List<Integer> inputClustering = clustering.stream()
+                .flatMap(column -> Expressions.getReferencedColumns(
+                                project.expressions().get(column))
+                        .stream()
+                        .boxed())
+                .toList();
+        return compileFor(project.input(), project.expressions(), inputClustering);
+    }
 
-/** Computes only the columns of {@code plan} that {@code expressions} use. */
+    /** Computes only the columns of {@code plan} that {@code expressions} use. */
     private Fragment compileFor(Plan plan, List<Expression> expressions, List<Integer> clustering) {
         return compileColumns(plan, Expressions.addReferencedColumns(new BitSet(), expressions), clustering);
     }
@@ -51,8 +55,10 @@ return compileFor(project.input(), project.expressions(), inputClustering);
             case Plan.Values values -> compileValues(values);
             case Plan.Filter(Plan input, Expression predicate) ->
                 builder.filter(
-                        compileColumns(input, Expressions.addReferencedColumns(used, List.of(predicate)), clustering), predicate);
-            case Plan.Project project -> compileProjection(project.input(), nullUnused(project.expressions(), used), clustering);
+                        compileColumns(input, Expressions.addReferencedColumns(used, List.of(predicate)), clustering),
+                        predicate);
+            case Plan.Project project ->
+                compileProjection(project.input(), nullUnused(project.expressions(), used), clustering);
             case Plan.Join join -> compileJoin(join, used, clustering);
             case Plan.Aggregate aggregate -> compileAggregate(aggregate, used);
             case Plan.Distinct distinct ->
@@ -66,7 +72,8 @@ return compileFor(project.input(), project.expressions(), inputClustering);
             when limit.input() instanceof Plan.Project project ->
                 compileProjection(
                         new Plan.Limit(project.input(), limit.count(), limit.offset()),
-                        nullUnused(project.expressions(), used), clustering);
+                        nullUnused(project.expressions(), used),
+                        clustering);
             case Plan.Limit limit -> compileLimit(limit);
             default ->
                 throw new IllegalArgumentException(
@@ -114,11 +121,16 @@ return compileFor(project.input(), project.expressions(), inputClustering);
         return builder.join(
                 join.kind(),
                 compileJoinSide(
-                        join.left(), join.leftKeys(), stored.get(0, leftWidth), clustering, join.kind() == Plan.JoinKind.FULL),
+                        join.left(),
+                        join.leftKeys(),
+                        stored.get(0, leftWidth),
+                        clustering,
+                        join.kind() == Plan.JoinKind.FULL),
                 compileJoinSide(
                         join.right(),
                         join.rightKeys(),
-                        stored.get(leftWidth, join.types().size()), Lists.transform(clustering, column -> column - leftWidth),
+                        stored.get(leftWidth, join.types().size()),
+                        Lists.transform(clustering, column -> column - leftWidth),
                         join.kind() != Plan.JoinKind.INNER),
                 join.residual());
     }
@@ -127,13 +139,19 @@ return compileFor(project.input(), project.expressions(), inputClustering);
             Plan input, List<Expression> keys, BitSet stored, List<Integer> clustering, boolean isNullExtended) {
         List<Expression> columns = new ArrayList<>(nullUnused(Plans.getColumnReferences(input), stored));
         keys.stream().filter(key -> !columns.contains(key)).forEachOrdered(columns::add);
-        List<Integer> ownClustering = clustering.stream().filter(column -> column >= 0 && stored.get(column)).toList();
-List<Integer> storedColumns = Stream.concat(ownClustering.stream(), stored.stream().boxed()).distinct().toList();
-Fragment rows = builder.pairUpdates(compileProjection(input, columns, ownClustering), isNullExtended);
+        List<Integer> ownClustering = clustering.stream()
+                .filter(column -> column >= 0 && stored.get(column))
+                .toList();
+        List<Integer> storedColumns = Stream.concat(
+                        ownClustering.stream(), stored.stream().boxed())
+                .distinct()
+                .toList();
+        Fragment rows = builder.pairUpdates(compileProjection(input, columns, ownClustering), isNullExtended);
         return new FragmentBuilder.JoinSide(
                 rows,
                 keys.stream().map(columns::indexOf).toList(),
-                input.types().size(), storedColumns);
+                input.types().size(),
+                storedColumns);
     }
 
     private Fragment compileAggregate(Plan.Aggregate aggregate, BitSet used) {

@@ -1,16 +1,14 @@
 package io.lockstep.projector.operator;
 
-import io.lockstep.runtime.codec.ByteWriter;
-
 import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,8 @@ public final class JoinOperator extends BufferingOperator {
      * @param storedColumns the output columns that are used; the matches of a key are clustered by them, in order
      * @param isPreserved whether rows without a match appear null-extended
      */
-    public record Input(Operator operator, int[] keyColumns, int columnCount, int[] storedColumns, boolean isPreserved) {}
+    public record Input(
+            Operator operator, int[] keyColumns, int columnCount, int[] storedColumns, boolean isPreserved) {}
 
     /** {@code matchCounts} is used only for a preserved input with a residual, where the count differs by row. */
     private record Side(Input input, MultisetTable rows, MultisetTable matchCounts, int outputOffset) {}
@@ -36,7 +35,7 @@ public final class JoinOperator extends BufferingOperator {
     private final @Nullable Evaluator residual;
     private final int columnCount;
     private final ByteWriter buffer = new ByteWriter();
-private boolean isRightComplete;
+    private boolean isRightComplete;
     private @Nullable Probe probe;
 
     public JoinOperator(StepContext context, StageState state, Input left, Input right, @Nullable Evaluator residual) {
@@ -90,21 +89,23 @@ private boolean isRightComplete;
     }
 
     private byte[] encodeStoredRow(Side side, Object[] row) {
-buffer.reset();
-for (int column : side.input().storedColumns()) { RowCodec.writeValue(buffer, row[column]); }
-return buffer.toByteArray();
-}
+        buffer.reset();
+        for (int column : side.input().storedColumns()) {
+            RowCodec.writeValue(buffer, row[column]);
+        }
+        return buffer.toByteArray();
+    }
 
-private static Object[] decodeStoredRow(Side side, byte[] stored, Object[] output) {
-int offset = 0;
-for (int column : side.input().storedColumns()) {
-output[side.outputOffset() + column] = RowCodec.readValue(stored, offset);
-offset = RowCodec.skipField(stored, offset);
-}
-return output;
-}
+    private static Object[] decodeStoredRow(Side side, byte[] stored, Object[] output) {
+        int offset = 0;
+        for (int column : side.input().storedColumns()) {
+            output[side.outputOffset() + column] = RowCodec.readValue(stored, offset);
+            offset = RowCodec.skipField(stored, offset);
+        }
+        return output;
+    }
 
-private boolean satisfiesResidual(Object[] joined, long weight) {
+    private boolean satisfiesResidual(Object[] joined, long weight) {
         try {
             return residual == null || residual.test(joined, EvaluationContext.EMPTY);
         } catch (SqlException e) {
@@ -154,7 +155,7 @@ private boolean satisfiesResidual(Object[] joined, long weight) {
             return true;
         }
 
-        private void updateNullExtension(byte[] otherBytes,  long otherWeight) {
+        private void updateNullExtension(byte[] otherBytes, long otherWeight) {
             long oldMatchCount = ownSideWeight;
             if (residual != null) {
                 SortedMultiset matchCounts = other.matchCounts().get(key);

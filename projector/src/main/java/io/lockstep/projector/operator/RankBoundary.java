@@ -7,7 +7,6 @@ import io.lockstep.projector.state.StateEntry;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.ByteKey;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 

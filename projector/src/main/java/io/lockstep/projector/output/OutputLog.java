@@ -1,6 +1,7 @@
 package io.lockstep.projector.output;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -14,6 +15,8 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,11 @@ public final class OutputLog {
     private final byte[] prefix;
     private final ByteWriter payload = new ByteWriter();
     private final List<Frame> recentFrames = new ArrayList<>();
+
+    /** The keys of the segments written by this process, since a point read is much cheaper than a seek. */
+    private final NavigableSet<StreamPosition> segmentKeys = new TreeSet<>();
+
+    private final long firstIndexedCut;
     private StreamPosition endPosition;
 
     /** Frames before this position are in the store, and the others in {@link #recentFrames}. */
@@ -47,6 +55,7 @@ public final class OutputLog {
         this.firstRetainedCut = firstRetainedCut;
         endPosition = new StreamPosition(completedCut + 1, 0);
         storedEndPosition = endPosition;
+        firstIndexedCut = endPosition.cut();
     }
 
     /** Returns the payload of the open frame. Call {@link #endChange} after writing one change to it. */
@@ -78,6 +87,7 @@ public final class OutputLog {
             if (segmentBytes >= SEGMENT_BYTES || i == recentFrames.size() - 1) {
                 Segment segment = new Segment(List.copyOf(recentFrames.subList(segmentStart, i + 1)));
                 update.putLazily(toKey(frame.cut(), frame.part()), () -> SEGMENT_CODEC.encode(segment));
+                segmentKeys.add(new StreamPosition(frame.cut(), frame.part()));
                 segmentStart = i + 1;
                 segmentBytes = 0;
             }
@@ -99,6 +109,7 @@ public final class OutputLog {
             update.deleteRange(toKey(firstRetainedCut, 0), toKey(cut, 0));
         }
         firstRetainedCut = cut;
+        segmentKeys.headSet(new StreamPosition(cut, 0)).clear();
     }
 
     /** Deletes the segments that an earlier process spilled after its last checkpoint. */
@@ -162,7 +173,16 @@ public final class OutputLog {
         }
 
         private @Nullable Frame findStoredFrame() {
-            if (findIn(segment) == null) {
+            if (findIn(segment) != null) {
+                return findIn(segment);
+            }
+            if (position.cut() >= firstIndexedCut) {
+                StreamPosition key = requireNonNull(segmentKeys.ceiling(position));
+                segment = SEGMENT_CODEC
+                        .decode(requireNonNull(
+                                store.get(toKey(key.cut(), key.part())), () -> "the segment at " + key + " is missing"))
+                        .frames();
+            } else {
                 byte[] endKey = toKey(storedEndPosition.cut(), storedEndPosition.part());
                 store.scan(toKey(position.cut(), position.part()), endKey, false, (_, value) -> {
                     segment = SEGMENT_CODEC.decode(value).frames();

@@ -16,7 +16,7 @@ final class Checkpointer {
     private static final int ENCODED_BYTES_PER_SLICE = 512 << 10;
 
     /** Small spills keep each batch short, since the writes of all stages share one queue. */
-    private static final long MAX_UNWRITTEN_OUTPUT_BYTES = 16 << 20;
+    private static final long MAX_UNWRITTEN_OUTPUT_BYTES = 8 << 20;
 
     private record PendingWrite(
             StoreUpdate update, @Nullable WriteBack entries) {}
@@ -61,13 +61,16 @@ final class Checkpointer {
     /** Does one slice of due work. Returns null if the operators may run, or else why the stage stops. */
     Stage.@Nullable Outcome advance(long completedCut, boolean isInStep) {
         if (encoding == null) {
-            if (!isDue(isInStep)) {
+            boolean isStateDue = isStateDue(isInStep);
+            if (!isStateDue && output.unwrittenBytes() <= MAX_UNWRITTEN_OUTPUT_BYTES) {
                 return null;
             }
             if (isWriting) {
                 return Stage.Outcome.WAITING;
             }
-            encoding = isInStep ? startSpill(completedCut + 1) : startCheckpoint(completedCut);
+            encoding = isStateDue && !isInStep
+                    ? startCheckpoint(completedCut)
+                    : startSpill(isInStep ? completedCut + 1 : completedCut);
         }
         PendingWrite write = encoding;
         if (write.entries() != null && !write.entries().encodeInto(write.update(), ENCODED_BYTES_PER_SLICE)) {
@@ -83,9 +86,10 @@ final class Checkpointer {
         isClosed = true;
     }
 
-    private boolean isDue(boolean isInStep) {
+    private boolean isStateDue(boolean isInStep) {
         long dirtyBytes = state.dirtyBytes() + output.unwrittenBytes();
-        return output.unwrittenBytes() > MAX_UNWRITTEN_OUTPUT_BYTES || dirtyBytes > services.scheduler().getDirtyLimitBytes(isInStep) || (isRequested && !isInStep && !isWriting);
+        return dirtyBytes > services.scheduler().getDirtyLimitBytes(isInStep)
+                || (isRequested && !isInStep && !isWriting);
     }
 
     private PendingWrite startCheckpoint(long completedCut) {

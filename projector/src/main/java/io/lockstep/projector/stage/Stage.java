@@ -124,9 +124,11 @@ public final class Stage implements StepContext {
         output.writeError(error, weight);
     }
 
-    boolean isInStep() { return isInStep; }
+    boolean isInStep() {
+        return isInStep;
+    }
 
-/** Runs steps up to {@code latestCut}. A failure stops only this stage, because its state can be recomputed. */
+    /** Runs steps up to {@code latestCut}. A failure stops only this stage, because its state can be recomputed. */
     Outcome runSlice(long latestCut) {
         workCount = 0;
         isSliceOver = false;

@@ -28,7 +28,8 @@ public final class StageScheduler {
     private final long dirtyBudgetBytes;
     private final ArrayDeque<Stage> waitingStages = new ArrayDeque<>();
     private final ArrayDeque<Stage> backloggedStages = new ArrayDeque<>();
-    private int stageCount; private int openStepCount;
+    private int stageCount;
+    private int openStepCount;
     private boolean isRoundScheduled;
     private boolean isBacklogScheduled;
 
@@ -59,10 +60,10 @@ public final class StageScheduler {
     }
 
     /** Returns how much a stage may leave unwritten. The steps that span slices share a further allowance. */
-long getDirtyLimitBytes(boolean isInStep) {
-long limitBytes = divideDirtyBudget(stageCount);
-return isInStep ? limitBytes + divideDirtyBudget(openStepCount) : limitBytes;
-}
+    long getDirtyLimitBytes(boolean isInStep) {
+        long limitBytes = divideDirtyBudget(stageCount);
+        return isInStep ? limitBytes + divideDirtyBudget(openStepCount) : limitBytes;
+    }
 
     void add(Stage stage) {
         waitingStages.add(stage);
@@ -71,11 +72,16 @@ return isInStep ? limitBytes + divideDirtyBudget(openStepCount) : limitBytes;
     }
 
     void remove(Stage stage) {
-        if (waitingStages.remove(stage) || backloggedStages.remove(stage)) { stageCount--; openStepCount -= stage.isInStep() ? 1 : 0; }
+        if (waitingStages.remove(stage) || backloggedStages.remove(stage)) {
+            stageCount--;
+            openStepCount -= stage.isInStep() ? 1 : 0;
+        }
     }
 
     /** Each of the two allowances is a quarter of the budget, because as much again may be in flight. */
-private long divideDirtyBudget(int shareCount) { return Math.clamp(dirtyBudgetBytes / 4 / Math.max(1, shareCount), MIN_DIRTY_LIMIT_BYTES, MAX_DIRTY_LIMIT_BYTES); }
+    private long divideDirtyBudget(int shareCount) {
+        return Math.clamp(dirtyBudgetBytes / 4 / Math.max(1, shareCount), MIN_DIRTY_LIMIT_BYTES, MAX_DIRTY_LIMIT_BYTES);
+    }
 
     private void runWaitingStages() {
         isRoundScheduled = false;
@@ -99,8 +105,8 @@ private long divideDirtyBudget(int shareCount) { return Math.clamp(dirtyBudgetBy
 
     private void runSlice(Stage stage) {
         boolean wasInStep = stage.isInStep();
-Stage.Outcome outcome = stage.runSlice(latestCut.getAsLong());
-openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
+        Stage.Outcome outcome = stage.runSlice(latestCut.getAsLong());
+        openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
         (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
     }
 

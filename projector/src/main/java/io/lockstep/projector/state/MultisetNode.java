@@ -3,7 +3,6 @@ package io.lockstep.projector.state;
 import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.ByteKey;
 import java.util.Arrays;
 
 /**

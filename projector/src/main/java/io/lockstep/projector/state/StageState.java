@@ -1,7 +1,6 @@
 package io.lockstep.projector.state;
 
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;

@@ -1,10 +1,8 @@
 package io.lockstep.projector.state;
 
-import org.jspecify.annotations.Nullable;
-
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.ByteKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decoded value of one stored key. A reference stays valid until the end of the current slice; to modify the entry
@@ -12,12 +10,15 @@ import io.lockstep.storage.ByteKey;
  */
 public abstract class StateEntry {
     /** The entry, its key array, and its slots in the hash table and the queues. */
-private static final int OVERHEAD_BYTES = 88;
+    private static final int OVERHEAD_BYTES = 88;
 
     final StateTable<?> table;
     final long fingerprint;
-private final byte[] key;
-@Nullable StateEntry nextInBucket;
+    private final byte[] key;
+
+    @Nullable
+    StateEntry nextInBucket;
+
     boolean isDirty;
     boolean isReferenced;
     boolean isQueuedForEviction;
@@ -26,7 +27,8 @@ private final byte[] key;
 
     protected StateEntry(StateTable<?> table, byte[] key) {
         this.table = table;
-        this.key = key; fingerprint = StateTable.computeFingerprint(key);
+        this.key = key;
+        fingerprint = StateTable.computeFingerprint(key);
     }
 
     /** Returns whether the entry equals an absent one, so that its key is deleted from the store. */

@@ -1,11 +1,11 @@
 package io.lockstep.projector.state;
 
-import java.util.Arrays;
-import java.util.function.BiFunction;
-import io.lockstep.runtime.codec.ByteReader;
 import com.google.common.primitives.Bytes;
+import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.storage.KeyCodec;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,8 @@ public final class StateTable<E extends StateEntry> {
     /** While false, every stored key is cached, so a miss needs no read. */
     private boolean hasUncachedKeys;
 
-    StateTable(StageState state, byte[] prefix, boolean hasStoredKeys, BiFunction<StateTable<E>, byte[], E> entryFactory) {
+    StateTable(
+            StageState state, byte[] prefix, boolean hasStoredKeys, BiFunction<StateTable<E>, byte[], E> entryFactory) {
         this.state = state;
         this.prefix = prefix;
         this.hasUncachedKeys = hasStoredKeys;
@@ -35,7 +36,8 @@ public final class StateTable<E extends StateEntry> {
     public E get(byte[] key) {
         long fingerprint = computeFingerprint(key);
         for (StateEntry entry = buckets[getBucketIndex(fingerprint)]; entry != null; entry = entry.nextInBucket) {
-            if (entry.fingerprint == fingerprint && (key.length <= MAX_INLINE_KEY_BYTES || Arrays.equals(entry.keyBytes(), key))) {
+            if (entry.fingerprint == fingerprint
+                    && (key.length <= MAX_INLINE_KEY_BYTES || Arrays.equals(entry.keyBytes(), key))) {
                 entry.isReferenced = true;
                 return (E) entry;
             }
@@ -57,9 +59,13 @@ public final class StateTable<E extends StateEntry> {
         }
     }
 
-    StageState state() { return state; }
+    StageState state() {
+        return state;
+    }
 
-    byte[] toStoreKey(byte[] key) { return Bytes.concat(prefix, key); }
+    byte[] toStoreKey(byte[] key) {
+        return Bytes.concat(prefix, key);
+    }
 
     void evict(StateEntry evicted) {
         int bucketIndex = getBucketIndex(evicted.fingerprint);

@@ -1,7 +1,5 @@
 package io.lockstep.projector.operator.aggregate;
 
-import java.util.ArrayList;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +13,7 @@ import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateOperator extends BufferingOperator {
     private static final int BATCH_SIZE = 32;
 
-private final StepContext context;
+    private final StepContext context;
     private final Operator input;
     private final int[] keyColumns;
     private final Accumulator[] accumulators;
@@ -37,8 +36,10 @@ private final StepContext context;
     /** The spellings of each group's keys, if equal keys can differ (1.0 and 1.00). */
     private final @Nullable MultisetTable keyVariants;
 
-    private final List<byte[]> batchKeys = new ArrayList<>(BATCH_SIZE); private final Object[][] batchRows = new Object[BATCH_SIZE][]; private final long[] batchWeights = new long[BATCH_SIZE];
-private boolean needsInitialRow;
+    private final List<byte[]> batchKeys = new ArrayList<>(BATCH_SIZE);
+    private final Object[][] batchRows = new Object[BATCH_SIZE][];
+    private final long[] batchWeights = new long[BATCH_SIZE];
+    private boolean needsInitialRow;
     private boolean isInputComplete;
 
     /** Without keys there is one group, even for no rows; {@code ownsEmptyKey} tells if it is in this partition. */
@@ -68,8 +69,10 @@ private boolean needsInitialRow;
         }
         while (!isInputComplete) {
             PollResult result = accumulateBatch();
-if (result == PollResult.PENDING) { return result; }
-isInputComplete = result == PollResult.END;
+            if (result == PollResult.PENDING) {
+                return result;
+            }
+            isInputComplete = result == PollResult.END;
         }
         if (context.shouldYield()) {
             return PollResult.PENDING;
@@ -84,20 +87,23 @@ isInputComplete = result == PollResult.END;
     }
 
     /** Reads several rows before it updates their groups, so that the groups can be prefetched together. */
-private PollResult accumulateBatch() {
-PollResult result = PollResult.CHANGE;
-while (batchKeys.size() < BATCH_SIZE && (result = input.poll()) == PollResult.CHANGE) {
-batchRows[batchKeys.size()] = input.row();
-batchWeights[batchKeys.size()] = input.weight();
-batchKeys.add(KeyCodec.encodeColumns(input.row(), keyColumns));
-}
-groups.prefetch(batchKeys);
-for (int i = 0; i < batchKeys.size(); i++) { accumulate(batchKeys.get(i), batchRows[i], batchWeights[i]); }
-batchKeys.clear();
-return result;
-}
+    private PollResult accumulateBatch() {
+        PollResult result = PollResult.CHANGE;
+        while (batchKeys.size() < BATCH_SIZE && (result = input.poll()) == PollResult.CHANGE) {
+            batchRows[batchKeys.size()] = input.row();
+            batchWeights[batchKeys.size()] = input.weight();
+            batchKeys.add(KeyCodec.encodeColumns(input.row(), keyColumns));
+        }
+        groups.prefetch(batchKeys);
+        for (int i = 0; i < batchKeys.size(); i++) {
+            accumulate(batchKeys.get(i), batchRows[i], batchWeights[i]);
+        }
+        batchKeys.clear();
+        return result;
+    }
 
-private void accumulate(byte[] key, Object[] row, long weight) { Group group = groups.get(key);
+    private void accumulate(byte[] key, Object[] row, long weight) {
+        Group group = groups.get(key);
         if (!group.isChanged) {
             group.isChanged = true;
             boolean hadOutput = hasOutput(group) && !context.isInitialStep();

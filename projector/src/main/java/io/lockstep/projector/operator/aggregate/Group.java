@@ -4,7 +4,6 @@ import io.lockstep.projector.state.StateEntry;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.RowCodec;
 
 /** The stored state of one group: slots that the accumulators reserved in a {@link GroupLayout}. */

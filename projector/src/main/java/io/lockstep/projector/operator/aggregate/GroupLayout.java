@@ -4,7 +4,6 @@ import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.sql.plan.AggregateCall;
-import io.lockstep.storage.ByteKey;
 
 /** Creates the accumulators of one operator, and assigns them the slots of a {@link Group}. */
 final class GroupLayout {
