@@ -20,6 +20,7 @@ while IFS='|' read -r description test expected path_pattern script; do
     continue
   fi
   ./mvnw -q -B -pl testing -am test -Dtest="$test" -Dsurefire.failIfNoSpecifiedTests=false \
+    -Dmaven.compiler.useIncrementalCompilation=false \
     -Dseeds="${SEEDS:-1-150}" -DseedThreads="${THREADS:-4}" >test.log 2>&1 </dev/null || true
   if grep -q 'Tests run:.*FAILURE' test.log && grep -q "$expected" test.log; then
     echo "detected  $description: $(grep -oE '[0-9]+ of [0-9]+ seeds failed|Failures: [0-9]+, Errors: [0-9]+' test.log | sort | sed -n 1p)"

@@ -1,5 +1,7 @@
 package io.lockstep.testing.simulator;
 
+import com.google.common.collect.Lists;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -18,12 +20,11 @@ import java.util.stream.DoubleStream;
 /** One seeded run of a whole cluster: create the schema, run clients under faults, heal, and check every promise. */
 final class ClusterScenario {
     private static final Duration FAULT_PHASE = Duration.ofSeconds(8);
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     /** P1: every write is in every view this long after all nodes are up. */
     private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration NEXT_WRITE_TIMEOUT = Duration.ofMillis(100);
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
@@ -40,7 +41,8 @@ final class ClusterScenario {
     }
 
     Result run() {
-        createSchema();
+        cluster.startNodesAndWait();
+workload.createSchema();
         List<SessionClient> clients = DoubleStream.of(0, 0.3, 0.5, 0.5, 0.8)
                 .mapToObj(writeProbability -> new SessionClient(workload, writeProbability))
                 .toList();
@@ -49,18 +51,19 @@ final class ClusterScenario {
         injectFaults();
 
         workload.stopped = true;
-        healAndWaitForNodes();
-        waitUntil(
-                RECOVERY_TIMEOUT,
+        faults.healAllFaults();
+cluster.startNodesAndWait();
+        cluster.waitUntil(
+                SimulatedCluster.RECOVERY_TIMEOUT,
                 () -> clients.stream().allMatch(SessionClient::isFinished)
                         ? ""
                         : "liveness: a query or write has no response");
         createChecker().checkAllPromises();
         // A write whose client gave up may still commit, so each attempt reads the committed writes again.
-        waitUntil(
+        cluster.waitUntil(
                 VISIBILITY_TIMEOUT,
                 () -> describeFinalDifference(createChecker().computeFinalModel()));
-        waitUntil(RECOVERY_TIMEOUT, () -> admin.isFinished() ? "" : "liveness: a DDL statement has no response");
+        cluster.waitUntil(SimulatedCluster.RECOVERY_TIMEOUT, () -> admin.isFinished() ? "" : "liveness: a DDL statement has no response");
         checkWritesSucceed();
         checkAuditsFoundNothing();
 
@@ -72,22 +75,7 @@ final class ClusterScenario {
                 simulation.traceHash(),
                 writeCount,
                 (long) history.cutReads.size() + history.keyedTableReads.size(),
-                countAudits());
-    }
-
-    private void createSchema() {
-        healAndWaitForNodes();
-        List<String> statements = new ArrayList<>(ShopModel.CREATE_TABLES);
-        for (ShopRelation view : ShopRelation.VIEWS) {
-            statements.add(view.formatCreateView());
-            if (simulation.drawBoolean(0.7)) {
-                statements.add(view.formatCreateIndex());
-            }
-        }
-        for (String sql : statements) {
-            Response response = executeAndWait(simulation.drawElement(cluster.nodeIds()), sql);
-            checkState(response.isSuccess(), "DDL failed without any fault: %s for %s", response, sql);
-        }
+                cluster.executeWithRetries("SELECT cut FROM lockstep.audits").size());
     }
 
     private void injectFaults() {
@@ -108,37 +96,12 @@ final class ClusterScenario {
     /** The cluster is idle most of the time, so a fault at a uniformly random time would rarely interrupt a write. */
     private void runIntoNextWrite() {
         long writeId = workload.nextWriteId();
-        simulation.tryRunUntil(() -> workload.nextWriteId() > writeId, POLL_INTERVAL.multipliedBy(workload.timeScale));
+        simulation.tryRunUntil(() -> workload.nextWriteId() > writeId, NEXT_WRITE_TIMEOUT.multipliedBy(workload.timeScale));
         simulation.runFor(Duration.ofNanos(simulation.random().nextLong(MILLISECONDS.toNanos(3))));
     }
 
-    private void healAndWaitForNodes() {
-        faults.healAllFaults();
-        waitUntil(RECOVERY_TIMEOUT, () -> {
-            // A disk error from before the healing can still stop a node.
-            cluster.nodeIds().stream()
-                    .filter(nodeId -> !simulation.node(nodeId).isRunning())
-                    .forEach(cluster::startNode);
-            List<Integer> laggingIds = cluster.nodeIds().stream()
-                    .filter(nodeId -> !cluster.isCaughtUp(nodeId))
-                    .toList();
-            return laggingIds.isEmpty()
-                    ? ""
-                    : "liveness: without faults, the following nodes do not catch up: " + laggingIds;
-        });
-    }
-
     private PromiseChecker createChecker() {
-        Set<Long> writeIds = new TreeSet<>();
-        waitUntil(VISIBILITY_TIMEOUT, () -> {
-            Response response =
-                    executeAndWait(0, "SET lockstep.read_consistency = 'latest'", "SELECT write_id FROM write_log");
-            if (!response.isSuccess()) {
-                return "liveness: cannot scan a table: " + response;
-            }
-            response.results().getLast().forEach(row -> writeIds.add(Long.valueOf(row)));
-            return "";
-        });
+Set<Long> writeIds = new TreeSet<>(Lists.transform(cluster.executeWithRetries("SELECT write_id FROM write_log"), Long::valueOf));
         return new PromiseChecker(workload.history, workload.log, writeIds);
     }
 
@@ -151,7 +114,7 @@ final class ClusterScenario {
             }
             ShopQuery query = new ShopQuery(relation, null);
             for (int nodeId : isTable ? List.of(0) : cluster.nodeIds()) {
-                Response response = executeAndWait(nodeId, query.toString());
+                Response response = cluster.executeAndWait(nodeId, query.toString());
                 String difference = response.isSuccess()
                         ? query.describeDifference(model, response.results().getFirst())
                         : response + " for " + query;
@@ -164,44 +127,14 @@ final class ClusterScenario {
     }
 
     /** No fault changes a stored row, so a finding is a false alarm or a bug that the audit's repair has hidden. */
-    private void checkAuditsFoundNothing() {
-        waitUntil(VISIBILITY_TIMEOUT, () -> {
-            Response response = executeAndWait(0, "SELECT * FROM lockstep.audits WHERE mismatch_count > 0");
-            checkState(
-                    response.results().stream().allMatch(List::isEmpty),
-                    "P7: the continuous audit has reported a difference from the tables: %s",
-                    response);
-            return response.isSuccess() ? "" : "liveness: cannot read the audits: " + response;
-        });
-    }
+private void checkAuditsFoundNothing() {
+ List<String> audits = cluster.executeWithRetries("SELECT * FROM lockstep.audits WHERE mismatch_count > 0");
+ checkState(audits.isEmpty(), "P7: the continuous audit has reported a difference from the tables: %s", audits);
+}
 
-    private int countAudits() {
-        return executeAndWait(0, "SELECT cut FROM lockstep.audits").results().stream()
-                .mapToInt(List::size)
-                .sum();
-    }
-
-    private void checkWritesSucceed() {
-        for (int key = 0; key < 2 * cluster.shardCount(); key++) {
-            String sql = "INSERT INTO write_log (shard_key, write_id) VALUES (" + key + ", 0) ON CONFLICT DO NOTHING";
-            int nodeId = simulation.drawElement(cluster.nodeIds());
-            waitUntil(VISIBILITY_TIMEOUT, () -> {
-                Response response = executeAndWait(nodeId, sql);
-                return response.isSuccess() ? "" : "liveness: cannot write: " + response;
-            });
-        }
-    }
-
-    /** Polls until {@code describeProblem} returns an empty string, and otherwise fails with its last result. */
-    private void waitUntil(Duration timeout, Supplier<String> describeProblem) {
-        long deadlineNanos = simulation.nowNanos() + timeout.toNanos();
-        for (String problem = describeProblem.get(); !problem.isEmpty(); problem = describeProblem.get()) {
-            checkState(simulation.nowNanos() < deadlineNanos, "%s after %s", problem, timeout);
-            simulation.runFor(POLL_INTERVAL);
-        }
-    }
-
-    private Response executeAndWait(int nodeId, String... statements) {
-        return cluster.executeAndWait(nodeId, RECOVERY_TIMEOUT, statements);
-    }
+private void checkWritesSucceed() {
+ for (int key = 0; key < 2 * cluster.shardCount(); key++) {
+  cluster.executeWithRetries("INSERT INTO write_log (shard_key, write_id) VALUES (" + key + ", 0) ON CONFLICT DO NOTHING");
+ }
+}
 }

@@ -67,6 +67,21 @@ final class ShopWorkload {
                 request);
     }
 
+    void createSchema() {
+        
+        List<String> statements = new ArrayList<>(ShopModel.CREATE_TABLES);
+        for (ShopRelation view : ShopRelation.VIEWS) {
+            statements.add(view.formatCreateView());
+            if (simulation.drawBoolean(0.7)) {
+                statements.add(view.formatCreateIndex());
+            }
+        }
+        for (String sql : statements) {
+            Response response = cluster.executeAndWait(simulation.drawElement(cluster.nodeIds()), sql);
+            checkState(response.isSuccess(), "DDL failed without any fault: %s for %s", response, sql);
+        }
+    }
+
     long nextWriteId() {
         return nextWriteId;
     }

@@ -1,5 +1,13 @@
 package io.lockstep.testing.simulator;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.time.Duration;
+import io.lockstep.testing.simulator.SqlClient.Statement;
+import io.lockstep.testing.simulator.SqlClient.Response;
+import java.util.function.Supplier;
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
@@ -27,13 +35,16 @@ import org.slf4j.LoggerFactory;
 
 /** Production nodes on simulated machines. The seed chooses the cluster's shape. */
 final class SimulatedCluster {
+static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
     private static final List<Integer> SEED_IDS = List.of(0, 1, 2);
 
     private final Simulation simulation;
-    private final List<Integer> nodeIds;
+    private List<Integer> nodeIds;
     private final ClusterSettings settings;
-    private final ReplicationOptions replication;
+    private ReplicationOptions replication;
     private final long heapBytes;
     private final Map<Integer, Node> nodes = new HashMap<>();
 
@@ -112,5 +123,57 @@ final class SimulatedCluster {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+/** Ends every process, and makes later starts pass {@code --unsafe-accept-data-loss} if any node is lost. */
+void stopAndLoseNodes(List<Integer> lostNodeIds) {
+ nodeIds.forEach(nodeId -> simulation.node(nodeId).crash());
+ nodeIds = nodeIds.stream().filter(nodeId -> !lostNodeIds.contains(nodeId)).toList();
+ replication = ReplicationOptions.forMemoryBudget(heapBytes / 16);
+ replication = lostNodeIds.isEmpty() ? replication : replication.withUnsafeAcceptDataLoss(lostNodeIds);
+}
+
+    void startNodesAndWait() {
+        
+        waitUntil(RECOVERY_TIMEOUT, () -> {
+            // An earlier disk error can still stop a node.
+            nodeIds().stream()
+                    .filter(nodeId -> !simulation.node(nodeId).isRunning())
+                    .forEach(this::startNode);
+            List<Integer> laggingIds = nodeIds().stream()
+                    .filter(nodeId -> !isCaughtUp(nodeId))
+                    .toList();
+            return laggingIds.isEmpty()
+                    ? ""
+                    : "liveness: without faults, the following nodes do not catch up: " + laggingIds;
+        });
+    }
+
+    /** Polls until {@code describeProblem} returns an empty string, and otherwise fails with its last result. */
+    void waitUntil(Duration timeout, Supplier<String> describeProblem) {
+        long deadlineNanos = simulation.nowNanos() + timeout.toNanos();
+        for (String problem = describeProblem.get(); !problem.isEmpty(); problem = describeProblem.get()) {
+            checkState(simulation.nowNanos() < deadlineNanos, "%s after %s", problem, timeout);
+            simulation.runFor(POLL_INTERVAL);
+        }
+    }
+
+    Response executeAndWait(int nodeId, String... statements) {
+        List<Response> responses = new ArrayList<>();
+        SqlClient client = new SqlClient(this, nodeId);
+        client.execute(Arrays.stream(statements).map(Statement::new).toList(), RECOVERY_TIMEOUT, responses::add);
+        simulation.runUntil(() -> !responses.isEmpty(), RECOVERY_TIMEOUT);
+        client.close();
+        return responses.getFirst();
+    }
+
+    /** Returns the rows of {@code sql}, which sees every acknowledged write. */
+List<String> executeWithRetries(String sql) {
+        List<Response> responses = new ArrayList<>();
+        waitUntil(RECOVERY_TIMEOUT, () -> {
+            responses.add(executeAndWait(simulation.drawElement(nodeIds), "SET lockstep.read_consistency = 'latest'", sql));
+            return responses.getLast().isSuccess() ? "" : "liveness: " + responses.getLast() + " for " + sql;
+        });
+        return responses.getLast().results().getLast();
     }
 }
