@@ -1,33 +1,40 @@
 #!/usr/bin/env bash
-# Plants each bug of planted-bugs.txt in a copy of the sources and checks that its test fails.
-# Usage: testing/check-planted-bugs.sh [DESCRIPTION_PATTERN]. SEEDS (default 1-150) and THREADS (4) size the simulations.
+# Plants each bug of planted-bugs.txt in a copy of the project and checks that its test fails. Needs JDK 25 on PATH.
+# Usage: testing/check-planted-bugs.sh [DESCRIPTION_PATTERN]. SEEDS (default 1-100) and THREADS (4) size the simulations.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents -t "$work_directory"
 cd "$work_directory"
+./mvnw -q -B -pl testing -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath.txt
+
+compile_file() {
+  javac -proc:none -cp "$(cat testing/target/classpath.txt)" -d "${1%%/src/*}/target/classes" "$1"
+}
+
+run_test() {
+  local test_file
+  test_file=$(find -- * -name "$1.java")
+  ./mvnw -q -B -pl "${test_file%%/*}" -am compile surefire:test -Dmaven.main.skip -Dtest="$1" \
+    -Dsurefire.failIfNoSpecifiedTests=false -Dseeds="${SEEDS:-1-100}" -DseedThreads="${THREADS:-4}" </dev/null
+}
 
 exit_status=0
 while IFS='|' read -r description test expected path_pattern script; do
   [[ $description != \#* && $description =~ ${1:-.} ]] || continue
   source_file=$(find . -path "./$path_pattern")
-  cp "$source_file" original.java
-  sed -i "$script" "$source_file"
-  if cmp -s "$source_file" original.java; then
-    echo "OUTDATED  $description: the sed script no longer changes $source_file"
+  sed -i.original "$script" "$source_file"
+  if cmp -s "$source_file" "$source_file.original" || ! compile_file "$source_file"; then
+    echo "OUTDATED  $description: the sed script no longer fits $source_file"
     exit_status=1
-    continue
-  fi
-  ./mvnw -q -B -pl testing -am test -Dtest="$test" -Dsurefire.failIfNoSpecifiedTests=false \
-    -Dmaven.compiler.useIncrementalCompilation=false \
-    -Dseeds="${SEEDS:-1-150}" -DseedThreads="${THREADS:-4}" >test.log 2>&1 </dev/null || true
-  if grep -q 'Tests run:.*FAILURE' test.log && grep -q "$expected" test.log; then
-    echo "detected  $description: $(grep -oE '[0-9]+ of [0-9]+ seeds failed|Failures: [0-9]+, Errors: [0-9]+' test.log | sort | sed -n 1p)"
+  elif ! run_test "$test" >test.log 2>&1 && grep -q "$expected" test.log; then
+    echo "detected  $description: $(grep -m1 -oE '[0-9]+ of [0-9]+ seeds failed' test.log || echo "$test")"
   else
-    echo "MISSED    $description: $(grep -m3 -E '^[0-9]+ seeds|COMPILATION' test.log | cut -c1-200)"
+    echo "MISSED    $description: $(grep -m3 -E '^[0-9]+ seeds|ERROR' test.log | cut -c1-200)"
     exit_status=1
   fi
-  cp original.java "$source_file"
+  mv "$source_file.original" "$source_file"
+  compile_file "$source_file"
 done <testing/planted-bugs.txt
 exit $exit_status

@@ -12,14 +12,16 @@ import java.util.List;
  * @param settings used only when the cluster is created
  * @param catalog used only when the cluster is created; it holds the first user
  * @param acceptDataLoss whether an operator has declared that committed log entries may be lost
+ * @param lostNodeIds the nodes that the operator has declared permanently lost
  */
 public record ClusterBootstrap(
         List<Integer> seedIds,
         int initialNodeCount,
         ClusterSettings settings,
         Catalog catalog,
-        boolean acceptDataLoss) {
+        boolean acceptDataLoss,
+        List<Integer> lostNodeIds) {
     public ClusterBootstrap(List<Integer> seedIds, int initialNodeCount, ClusterSettings settings, Catalog catalog) {
-        this(seedIds, initialNodeCount, settings, catalog, false);
+        this(seedIds, initialNodeCount, settings, catalog, false, List.of());
     }
 }

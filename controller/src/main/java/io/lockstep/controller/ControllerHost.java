@@ -12,7 +12,6 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
-import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -28,7 +27,7 @@ import java.util.function.Consumer;
  * replica of the controller. Everything runs on lane 0.
  */
 public final class ControllerHost {
-    private static final long JOIN_TIMEOUT_NANOS = SECONDS.toNanos(2);
+    private static final long MEMBERSHIP_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
     private final NodeRuntime runtime;
     private final ControllerReplica replica;
@@ -62,15 +61,8 @@ public final class ControllerHost {
         if (voters.contains(runtime.nodeId())
                 || replication.listStoredGroupIds().contains(GroupPlacement.CONTROLLER_GROUP_ID)) {
             replica.start(voters);
-        } else if (descriptor.roles().contains(Role.CONTROLLER)) {
-            // With an old or empty disk this node may be a member without knowing it, and the others wait for its
-            // reply.
-            rpc.endpoint().loop().schedule(JOIN_TIMEOUT_NANOS, () -> {
-                if (!member.hasJoined()) {
-                    replica.start(voters);
-                }
-            });
         }
+        scheduleMembershipCheck(voters);
     }
 
     /**
@@ -103,6 +95,22 @@ public final class ControllerHost {
     /** Returns whether the feed is connected and all conditions of the status reporter hold. Thread-safe. */
     public boolean isCaughtUp() {
         return member.isCaughtUp();
+    }
+
+    /** With an old disk or stale metadata this node may be a member without knowing it, and peers wait for its reply. */
+    private void scheduleMembershipCheck(List<Integer> storedVoters) {
+        rpc.endpoint().loop().schedule(MEMBERSHIP_CHECK_INTERVAL_NANOS, () -> {
+            boolean queried = replica.pollUnansweredQuery();
+            if (member.hasJoined() && clusterView().isConnected()) {
+                followPlacement();
+            } else if (queried) {
+                replica.start(
+                        member.hasJoined()
+                                ? clusterView().metadata().controller().voters()
+                                : storedVoters);
+            }
+            scheduleMembershipCheck(storedVoters);
+        });
     }
 
     private void followPlacement() {

@@ -67,6 +67,10 @@ final class ControllerReplica implements StateMachine {
         }
     }
 
+    boolean pollUnansweredQuery() {
+        return replication.pollUnansweredQuery(GroupPlacement.CONTROLLER_GROUP_ID);
+    }
+
     void stop() {
         if (group != null) {
             onLeadershipLost();
@@ -127,7 +131,7 @@ final class ControllerReplica implements StateMachine {
             creator = new ClusterCreator(rpc.endpoint(), bootstrap, log);
         } else if (historyRestartPending) {
             log.accept(
-                    HistoryRestart.createEntry(state, rpc.endpoint().address().nodeId()));
+                    HistoryRestart.createEntry(state, rpc.endpoint().address().nodeId(), bootstrap.lostNodeIds()));
         } else {
             leader = new ControllerLeader(rpc, state, log);
         }

@@ -110,7 +110,8 @@ final class ControllerCluster {
                         bootstrap.initialNodeCount(),
                         bootstrap.settings(),
                         bootstrap.catalog(),
-                        true),
+                        true,
+                        lostNodeIds),
                 REPLICATION_OPTIONS.withUnsafeAcceptDataLoss(lostNodeIds));
     }
 

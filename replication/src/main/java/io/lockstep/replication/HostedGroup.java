@@ -13,6 +13,7 @@ import io.lockstep.replication.raft.ReplicaListener;
 import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -120,7 +121,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         }
         applier.applyUpTo(Math.min(state.commitIndex(), log.durableIndex()));
         long appliedIndex = applier.appliedPosition().index();
-        caughtUp = isStateUsable() && (caughtUp || replica.isCaughtUp(appliedIndex));
+        caughtUp = isStateUsable() && (caughtUp || (replica.isCaughtUp(appliedIndex) && areLostNodesRemoved()));
         if (!closed && leader != null) {
             if (!leading && leader.acceptsProposals(appliedIndex)) {
                 leading = true;
@@ -286,6 +287,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         Leader leader = replica.leader();
         long replicatedIndex = leader != null ? leader.computeReplicatedIndex() : Long.MAX_VALUE;
         return Math.min(retentionIndex - 1, replicatedIndex);
+    }
+
+    /** Until then, a start without the operator's override would wait for them again. */
+    private boolean areLostNodesRemoved() {
+        return Collections.disjoint(membership().listNodeIds(), host.options().lostNodeIds());
     }
 
     private void confirmReads(Leader leader) {

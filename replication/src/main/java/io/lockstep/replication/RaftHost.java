@@ -3,6 +3,7 @@ package io.lockstep.replication;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.replication.raft.RaftMessage;
+import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
 import io.lockstep.replication.raft.RaftTiming;
 import io.lockstep.replication.wal.WriteAheadLog;
 import io.lockstep.runtime.Address;
@@ -11,6 +12,8 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -36,6 +39,7 @@ public final class RaftHost implements ReplicationHost {
     private final Outbox outbox;
     private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
     private final Queue<HostedGroup> changedGroups = new ArrayDeque<>();
+    private final IntSet unansweredGroupIds = new IntOpenHashSet();
     private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
     private final FlushPacer pacer = new FlushPacer();
     private boolean passScheduled;
@@ -99,6 +103,11 @@ public final class RaftHost implements ReplicationHost {
     }
 
     @Override
+    public boolean pollUnansweredQuery(int groupId) {
+        return unansweredGroupIds.remove(groupId);
+    }
+
+    @Override
     public boolean hasWriteCapacity() {
         return wal.hasWriteCapacity();
     }
@@ -140,6 +149,8 @@ public final class RaftHost implements ReplicationHost {
                 HostedGroup group = groups.get(raftMessage.groupId());
                 if (group != null) {
                     group.onMessage(sender.nodeId(), raftMessage);
+                } else if (raftMessage instanceof RecoveryQuery) {
+                    unansweredGroupIds.add(raftMessage.groupId());
                 }
             }
         }

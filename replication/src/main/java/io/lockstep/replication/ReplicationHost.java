@@ -28,6 +28,9 @@ public interface ReplicationHost {
     /** Returns the groups that have a log here. Add or remove each one, or its log is retained forever. */
     List<Integer> listStoredGroupIds();
 
+    /** Returns whether, since the last call, a restarting peer has queried a group that is not added here. */
+    boolean pollUnansweredQuery(int groupId);
+
     /** Returns false while the disk lags or is almost full. Refuse client writes then; {@code propose} never does. */
     boolean hasWriteCapacity();
 

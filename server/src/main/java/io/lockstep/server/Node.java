@@ -56,7 +56,8 @@ public final class Node {
                 config.initialNodeCount(),
                 config.initialSettings(),
                 config.initialCatalog(),
-                config.replication().acceptDataLoss());
+                config.replication().acceptDataLoss(),
+                config.replication().lostNodeIds());
         ControllerHost.start(
                 runtime,
                 node.replication,

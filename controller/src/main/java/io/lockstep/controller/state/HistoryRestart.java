@@ -20,7 +20,7 @@ public final class HistoryRestart {
 
     private HistoryRestart() {}
 
-    public static ControllerEntry createEntry(ControllerState state, int leaderId) {
+    public static ControllerEntry createEntry(ControllerState state, int leaderId, List<Integer> lostNodeIds) {
         ClusterMetadata old = state.metadata();
         Catalog catalog =
                 old.catalog().withVersion(old.catalog().version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);
@@ -32,8 +32,10 @@ public final class HistoryRestart {
                 old.settings(),
                 catalog,
                 old.nodes(),
-                old.controller().withLeader(leaderId),
-                old.shards(),
+                old.controller().withLeader(leaderId).withoutLostVoters(lostNodeIds),
+                old.shards().stream()
+                        .map(shard -> shard.withoutLostVoters(lostNodeIds))
+                        .toList(),
                 Map.of(),
                 new Cut(cutNumber, catalog.version(), state.cuts().latestCut().timeMicros(), zeros, zeros));
         List<LedgerRecord> counters = state.ledger().list(LedgerRecord.Counter.class).stream()

@@ -1,20 +1,17 @@
 package io.lockstep.testing.simulator;
 
-import com.google.common.collect.Lists;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.lockstep.simulation.FaultInjector;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 
 /** One seeded run of a whole cluster: create the schema, run clients under faults, heal, and check every promise. */
@@ -42,7 +39,7 @@ final class ClusterScenario {
 
     Result run() {
         cluster.startNodesAndWait();
-workload.createSchema();
+        workload.createSchema();
         List<SessionClient> clients = DoubleStream.of(0, 0.3, 0.5, 0.5, 0.8)
                 .mapToObj(writeProbability -> new SessionClient(workload, writeProbability))
                 .toList();
@@ -52,7 +49,7 @@ workload.createSchema();
 
         workload.stopped = true;
         faults.healAllFaults();
-cluster.startNodesAndWait();
+        cluster.startNodesAndWait();
         cluster.waitUntil(
                 SimulatedCluster.RECOVERY_TIMEOUT,
                 () -> clients.stream().allMatch(SessionClient::isFinished)
@@ -63,7 +60,9 @@ cluster.startNodesAndWait();
         cluster.waitUntil(
                 VISIBILITY_TIMEOUT,
                 () -> describeFinalDifference(createChecker().computeFinalModel()));
-        cluster.waitUntil(SimulatedCluster.RECOVERY_TIMEOUT, () -> admin.isFinished() ? "" : "liveness: a DDL statement has no response");
+        cluster.waitUntil(
+                SimulatedCluster.RECOVERY_TIMEOUT,
+                () -> admin.isFinished() ? "" : "liveness: a DDL statement has no response");
         checkWritesSucceed();
         checkAuditsFoundNothing();
 
@@ -96,12 +95,14 @@ cluster.startNodesAndWait();
     /** The cluster is idle most of the time, so a fault at a uniformly random time would rarely interrupt a write. */
     private void runIntoNextWrite() {
         long writeId = workload.nextWriteId();
-        simulation.tryRunUntil(() -> workload.nextWriteId() > writeId, NEXT_WRITE_TIMEOUT.multipliedBy(workload.timeScale));
+        simulation.tryRunUntil(
+                () -> workload.nextWriteId() > writeId, NEXT_WRITE_TIMEOUT.multipliedBy(workload.timeScale));
         simulation.runFor(Duration.ofNanos(simulation.random().nextLong(MILLISECONDS.toNanos(3))));
     }
 
     private PromiseChecker createChecker() {
-Set<Long> writeIds = new TreeSet<>(Lists.transform(cluster.executeWithRetries("SELECT write_id FROM write_log"), Long::valueOf));
+        Set<Long> writeIds = new TreeSet<>(
+                Lists.transform(cluster.executeWithRetries("SELECT write_id FROM write_log"), Long::valueOf));
         return new PromiseChecker(workload.history, workload.log, writeIds);
     }
 
@@ -127,14 +128,15 @@ Set<Long> writeIds = new TreeSet<>(Lists.transform(cluster.executeWithRetries("S
     }
 
     /** No fault changes a stored row, so a finding is a false alarm or a bug that the audit's repair has hidden. */
-private void checkAuditsFoundNothing() {
- List<String> audits = cluster.executeWithRetries("SELECT * FROM lockstep.audits WHERE mismatch_count > 0");
- checkState(audits.isEmpty(), "P7: the continuous audit has reported a difference from the tables: %s", audits);
-}
+    private void checkAuditsFoundNothing() {
+        List<String> audits = cluster.executeWithRetries("SELECT * FROM lockstep.audits WHERE mismatch_count > 0");
+        checkState(audits.isEmpty(), "P7: the continuous audit has reported a difference from the tables: %s", audits);
+    }
 
-private void checkWritesSucceed() {
- for (int key = 0; key < 2 * cluster.shardCount(); key++) {
-  cluster.executeWithRetries("INSERT INTO write_log (shard_key, write_id) VALUES (" + key + ", 0) ON CONFLICT DO NOTHING");
- }
-}
+    private void checkWritesSucceed() {
+        for (int key = 0; key < 2 * cluster.shardCount(); key++) {
+            cluster.executeWithRetries(
+                    "INSERT INTO write_log (shard_key, write_id) VALUES (" + key + ", 0) ON CONFLICT DO NOTHING");
+        }
+    }
 }

@@ -15,7 +15,9 @@ class ClusterSimulationTest {
     @Test
     void promisesHoldUnderFaults() {
         Queue<ClusterScenario.Result> results = new ConcurrentLinkedQueue<>();
-        try (var _ = SimulationLogFilter.install()) { SeedRunner.runSeeds(40, seed -> results.add(runSeed(seed))); }
+        try (var _ = SimulationLogFilter.install()) {
+            SeedRunner.runSeeds(40, seed -> results.add(runSeed(seed)));
+        }
         long writeCount = results.stream()
                 .mapToLong(ClusterScenario.Result::acknowledgedWriteCount)
                 .sum();
@@ -29,11 +31,14 @@ class ClusterSimulationTest {
                 results.size(), writeCount, readCount, auditCount);
         assertThat(auditCount).isGreaterThan(results.size());
         assertThat(writeCount).isGreaterThan(results.size());
-        assertThat(readCount).isGreaterThan(results.size()); }
+        assertThat(readCount).isGreaterThan(results.size());
+    }
 
-private static ClusterScenario.Result runSeed(long seed) { ClusterScenario.Result result = new ClusterScenario(seed).run();
-            if (seed % REPLAYED_SEED_INTERVAL == 0) {
-                checkState(result.equals(new ClusterScenario(seed).run()), "determinism: a second run of the seed differs");
-            }
- return result; }
+    private static ClusterScenario.Result runSeed(long seed) {
+        ClusterScenario.Result result = new ClusterScenario(seed).run();
+        if (seed % REPLAYED_SEED_INTERVAL == 0) {
+            checkState(result.equals(new ClusterScenario(seed).run()), "determinism: a second run of the seed differs");
+        }
+        return result;
+    }
 }

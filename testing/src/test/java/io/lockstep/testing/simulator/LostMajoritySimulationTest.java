@@ -1,17 +1,17 @@
 package io.lockstep.testing.simulator;
 
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lockstep.simulation.SeedRunner;
-import io.lockstep.simulation.Simulation;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.testing.simulator.SqlClient.Response;
+import io.lockstep.simulation.SeedRunner;
+import io.lockstep.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Follows the operator's procedure for a majority that is permanently lost, with a survivor that lacks writes. */
 class LostMajoritySimulationTest {
+    private static final List<Integer> LOST_NODE_IDS = List.of(1, 2);
     private static final Duration LOAD_DURATION = Duration.ofSeconds(3);
 
     @Test
@@ -33,17 +33,24 @@ class LostMajoritySimulationTest {
         cluster.simulation().network().partition(List.of(0), cluster.nodeIds());
         cluster.simulation().runFor(LOAD_DURATION.multipliedBy(workload.timeScale));
         workload.stopped = true;
-cluster.simulation().network().heal();
+        cluster.simulation().network().heal();
 
-        for (List<Integer> lostNodeIds : List.of(List.of(1, 2), List.<Integer>of())) {
-            cluster.stopAndLoseNodes(lostNodeIds);
-            cluster.startNodesAndWait();
-            cluster.executeWithRetries("INSERT INTO products VALUES (" + -lostNodeIds.size() + ", 1, 1) ON CONFLICT DO NOTHING");
-            assertThat(cluster.executeWithRetries("SELECT write_id FROM write_log")).containsAll(replicatedWrites);
-            for (ShopRelation view : ShopRelation.VIEWS) {
-                assertThat(cluster.executeWithRetries("SELECT * FROM " + view.name())).containsExactlyInAnyOrderElementsOf(cluster.executeWithRetries(view.query()));
-            }
-        }
+        cluster.stopAndLoseNodes(LOST_NODE_IDS);
+        assertClusterServes(cluster, replicatedWrites);
+        cluster.stopAndLoseNodes(List.of());
+        assertClusterServes(cluster, replicatedWrites);
+        LOST_NODE_IDS.forEach(cluster::addEmptyNode);
+        assertClusterServes(cluster, replicatedWrites);
     }
 
+    private static void assertClusterServes(SimulatedCluster cluster, List<String> replicatedWrites) {
+        cluster.startNodesAndWait();
+        cluster.executeWithRetries(
+                "INSERT INTO products VALUES (" + cluster.simulation().nowNanos() + ", 1, 1) ON CONFLICT DO NOTHING");
+        assertThat(cluster.executeWithRetries("SELECT write_id FROM write_log")).containsAll(replicatedWrites);
+        for (ShopRelation view : ShopRelation.VIEWS) {
+            assertThat(cluster.executeWithRetries("SELECT * FROM " + view.name()))
+                    .containsExactlyInAnyOrderElementsOf(cluster.executeWithRetries(view.query()));
+        }
+    }
 }

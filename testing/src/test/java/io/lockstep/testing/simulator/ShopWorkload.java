@@ -68,7 +68,7 @@ final class ShopWorkload {
     }
 
     void createSchema() {
-        
+
         List<String> statements = new ArrayList<>(ShopModel.CREATE_TABLES);
         for (ShopRelation view : ShopRelation.VIEWS) {
             statements.add(view.formatCreateView());

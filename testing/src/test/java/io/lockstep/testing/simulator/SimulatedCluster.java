@@ -1,11 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.time.Duration;
-import io.lockstep.testing.simulator.SqlClient.Statement;
-import io.lockstep.testing.simulator.SqlClient.Response;
-import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -28,16 +22,18 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Production nodes on simulated machines. The seed chooses the cluster's shape. */
 final class SimulatedCluster {
-static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+    static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
-private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
     private static final List<Integer> SEED_IDS = List.of(0, 1, 2);
 
@@ -125,24 +121,29 @@ private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
         }
     }
 
-/** Ends every process, and makes later starts pass {@code --unsafe-accept-data-loss} if any node is lost. */
-void stopAndLoseNodes(List<Integer> lostNodeIds) {
- nodeIds.forEach(nodeId -> simulation.node(nodeId).crash());
- nodeIds = nodeIds.stream().filter(nodeId -> !lostNodeIds.contains(nodeId)).toList();
- replication = ReplicationOptions.forMemoryBudget(heapBytes / 16);
- replication = lostNodeIds.isEmpty() ? replication : replication.withUnsafeAcceptDataLoss(lostNodeIds);
-}
+    /** Ends every process, and makes later starts pass {@code --unsafe-accept-data-loss} if any node is lost. */
+    void stopAndLoseNodes(List<Integer> lostNodeIds) {
+        nodeIds.forEach(nodeId -> simulation.node(nodeId).crash());
+        nodeIds =
+                nodeIds.stream().filter(nodeId -> !lostNodeIds.contains(nodeId)).toList();
+        replication = ReplicationOptions.forMemoryBudget(heapBytes / 16);
+        replication = lostNodeIds.isEmpty() ? replication : replication.withUnsafeAcceptDataLoss(lostNodeIds);
+    }
+
+    void addEmptyNode(int nodeId) {
+        simulation.node(nodeId).restoreStorage(SimulatedNode.StorageImage.EMPTY);
+        nodeIds = Stream.concat(nodeIds.stream(), Stream.of(nodeId)).toList();
+    }
 
     void startNodesAndWait() {
-        
+
         waitUntil(RECOVERY_TIMEOUT, () -> {
             // An earlier disk error can still stop a node.
             nodeIds().stream()
                     .filter(nodeId -> !simulation.node(nodeId).isRunning())
                     .forEach(this::startNode);
-            List<Integer> laggingIds = nodeIds().stream()
-                    .filter(nodeId -> !isCaughtUp(nodeId))
-                    .toList();
+            List<Integer> laggingIds =
+                    nodeIds().stream().filter(nodeId -> !isCaughtUp(nodeId)).toList();
             return laggingIds.isEmpty()
                     ? ""
                     : "liveness: without faults, the following nodes do not catch up: " + laggingIds;
@@ -159,19 +160,15 @@ void stopAndLoseNodes(List<Integer> lostNodeIds) {
     }
 
     Response executeAndWait(int nodeId, String... statements) {
-        List<Response> responses = new ArrayList<>();
-        SqlClient client = new SqlClient(this, nodeId);
-        client.execute(Arrays.stream(statements).map(Statement::new).toList(), RECOVERY_TIMEOUT, responses::add);
-        simulation.runUntil(() -> !responses.isEmpty(), RECOVERY_TIMEOUT);
-        client.close();
-        return responses.getFirst();
+        return executeAndWait(nodeId, RECOVERY_TIMEOUT, statements);
     }
 
     /** Returns the rows of {@code sql}, which sees every acknowledged write. */
-List<String> executeWithRetries(String sql) {
+    List<String> executeWithRetries(String sql) {
         List<Response> responses = new ArrayList<>();
         waitUntil(RECOVERY_TIMEOUT, () -> {
-            responses.add(executeAndWait(simulation.drawElement(nodeIds), "SET lockstep.read_consistency = 'latest'", sql));
+            responses.add(
+                    executeAndWait(simulation.drawElement(nodeIds), "SET lockstep.read_consistency = 'latest'", sql));
             return responses.getLast().isSuccess() ? "" : "liveness: " + responses.getLast() + " for " + sql;
         });
         return responses.getLast().results().getLast();

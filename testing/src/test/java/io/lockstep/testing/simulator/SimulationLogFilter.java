@@ -1,17 +1,16 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.runtime.codec.CodecException;
-import java.util.ConcurrentModificationException;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.NoSuchElementException;
-import com.google.common.base.Throwables;
-
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import com.google.common.base.Throwables;
+import io.lockstep.runtime.codec.CodecException;
+import java.util.ConcurrentModificationException;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
 
 /**
@@ -20,8 +19,14 @@ import org.slf4j.Marker;
  */
 final class SimulationLogFilter extends TurboFilter implements AutoCloseable {
     private static final List<Class<?>> PROGRAMMING_ERRORS = List.of(
-            IllegalStateException.class, IllegalArgumentException.class, NullPointerException.class, IndexOutOfBoundsException.class,
-            ClassCastException.class, NoSuchElementException.class, ConcurrentModificationException.class, CodecException.class);
+            IllegalStateException.class,
+            IllegalArgumentException.class,
+            NullPointerException.class,
+            IndexOutOfBoundsException.class,
+            ClassCastException.class,
+            NoSuchElementException.class,
+            ConcurrentModificationException.class,
+            CodecException.class);
 
     private final LoggerContext loggerContext = (LoggerContext) LoggerFactory.getILoggerFactory();
     private final boolean printsLog = Boolean.getBoolean("simulationLog");
@@ -33,8 +38,10 @@ final class SimulationLogFilter extends TurboFilter implements AutoCloseable {
     }
 
     @Override
-    public FilterReply decide(Marker marker, Logger logger, Level level, String format, Object[] arguments, Throwable thrown) {
-        Object candidate = thrown != null || arguments == null || arguments.length == 0 ? thrown : arguments[arguments.length - 1];
+    public FilterReply decide(
+            Marker marker, Logger logger, Level level, String format, Object[] arguments, Throwable thrown) {
+        Object candidate =
+                thrown != null || arguments == null || arguments.length == 0 ? thrown : arguments[arguments.length - 1];
         if (candidate instanceof Throwable failure
                 && PROGRAMMING_ERRORS.stream().anyMatch(type -> type.isInstance(Throwables.getRootCause(failure)))) {
             throw new AssertionError(logger.getName() + " logged a programming error", failure);
