@@ -71,6 +71,7 @@ public final class ProjectorHost {
     private volatile List<ProjectorReplica> publishedReplicas = List.of();
     private volatile boolean isStarted;
     private long intervalCount;
+    private long usableDiskBytes = Long.MAX_VALUE;
 
     /** Starts the role. {@code memoryBytes} bounds the cached operator state and the unwritten output. */
     public ProjectorHost(
@@ -113,7 +114,8 @@ public final class ProjectorHost {
                         cache,
                         publisher,
                         scheduler,
-                        OUTPUT_RETENTION_BYTES),
+                        OUTPUT_RETENTION_BYTES,
+                        () -> usableDiskBytes),
                 new ShardInputs(runtime, LANE, cluster, scheduler::wake),
                 new StreamSubscriber(runtime.network(), LANE, latestCut),
                 onStoreFailure);
@@ -191,6 +193,8 @@ public final class ProjectorHost {
                         || (intervalCount + stage.id().dataflowId()) % INTERVALS_PER_CHECKPOINT == 0)
                 .forEach(stage -> stage.requestCheckpoint(firstNeededCut));
         services.stages().publisher().expireSubscribers();
+        loop.runBlocking(
+                runtime.disk()::usableBytes, byteCount -> usableDiskBytes = byteCount, _ -> usableDiskBytes = 0);
         loop.schedule(FLUSH_DELAY_NANOS, this::flushCheckpoints);
     }
 

@@ -3,6 +3,7 @@ package io.lockstep.projector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.SeedRunner;
 import io.lockstep.simulation.SimulatedNode;
@@ -102,6 +103,22 @@ class ProjectorHostTest {
                 nodeId -> fixture.simulation.node(nodeId).crash());
         ProjectorFixture.PROJECTOR_NODE_IDS.forEach(fixture::startProjector);
         changeRandomRows(fixture, 100, 100);
+        fixture.assertViewsAreExact();
+    }
+
+    @Test
+    void outputIsRetainedForAConnectedSubscriberThatLags() {
+        var fixture = new ProjectorFixture(7, LARGE_MEMORY_BYTES);
+        insertFanOut(fixture, 3000);
+        fixture.simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames ? null : message);
+        fixture.createView("SELECT id, repeat('x', 1000) FROM a", true, 1, 1);
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+        fixture.publishCut();
+        fixture.discardHistory();
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+        fixture.simulation.network().setInterceptor((_, _, message) -> message);
         fixture.assertViewsAreExact();
     }
 

@@ -150,6 +150,10 @@ public final class OutputLog {
             this.position = position;
         }
 
+        StreamPosition position() {
+            return position;
+        }
+
         /** Returns the next frame, or null if it is not produced yet or no longer retained. */
         @Nullable
         Frame readFrame() {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the output logs of a node to their subscribers, each at its own pace and within its credit window. */
@@ -36,6 +37,15 @@ public final class StreamPublisher {
 
     public void unpublish(StreamId streamId) {
         publications.remove(streamId);
+    }
+
+    /** Returns the first cut that a connected subscriber has not been sent, or {@link Long#MAX_VALUE} if there is none. */
+    public long findOldestUnsentCut(StreamId streamId) {
+        return Stream.ofNullable(publications.get(streamId))
+                .flatMap(publication -> publication.senders().stream())
+                .mapToLong(sender -> sender.reader.position().cut())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Handles a subscriber's message. Follow it with {@link #sendFrames}. */

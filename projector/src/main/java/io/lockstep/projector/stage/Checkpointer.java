@@ -18,6 +18,9 @@ final class Checkpointer {
     /** Small spills keep each batch short, since the writes of all stages share one queue. */
     private static final long MAX_UNWRITTEN_OUTPUT_BYTES = 8 << 20;
 
+    /** A step that has spilled less than this is not what filled the disk. */
+    private static final long MIN_SPILL_LIMIT_BYTES = 1L << 30;
+
     private record PendingWrite(
             StoreUpdate update, @Nullable WriteBack entries) {}
 
@@ -30,6 +33,8 @@ final class Checkpointer {
     private boolean isWriting;
     private boolean isRequested;
     private boolean isClosed;
+    private long spillCut;
+    private long spilledBytes;
     private long checkpointCut;
     private long writtenCheckpointCut;
     private long firstRetainedCut;
@@ -108,6 +113,7 @@ final class Checkpointer {
     }
 
     private PendingWrite startSpill(long currentCut) {
+        checkSpillLimit(currentCut);
         StoreUpdate update = new StoreUpdate();
         writeOutput(currentCut, update);
         if (state.dirtyBytes() <= services.scheduler().getDirtyLimitBytes(true) * 3 / 4) {
@@ -116,6 +122,17 @@ final class Checkpointer {
         update.delete(stageId.toCheckpointKey());
         isRequested = true;
         return new PendingWrite(update, state.startWriteBack());
+    }
+
+    /** Stops a runaway join at about half of the free disk space, which the shards' logs need too. */
+    private void checkSpillLimit(long currentCut) {
+        spilledBytes = (currentCut == spillCut ? spilledBytes : 0) + output.unwrittenBytes();
+        spillCut = currentCut;
+        long usableBytes = services.usableDiskBytes().getAsLong();
+        if (spilledBytes > Math.max(usableBytes, MIN_SPILL_LIMIT_BYTES)) {
+            throw new IllegalStateException("cut %d has produced %d bytes, and only %d bytes of disk space remain"
+                    .formatted(currentCut, spilledBytes, usableBytes));
+        }
     }
 
     private void writeOutput(long lastCut, StoreUpdate update) {

@@ -89,7 +89,8 @@ public final class Stage implements StepContext {
 
     /** Requests a checkpoint that retains the output from {@code firstNeededCut} on. */
     public void requestCheckpoint(long firstNeededCut) {
-        checkpointer.request(completedCut, firstNeededCut);
+        // The subscriber of a change feed has no checkpoint that would hold back firstNeededCut.
+        checkpointer.request(completedCut, Math.min(firstNeededCut, output.findOldestUnsentCut()));
         services.scheduler().wake();
     }
 

@@ -9,6 +9,7 @@ import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.storage.RowCodec;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -76,6 +77,13 @@ public final class StageOutput {
 
     long unwrittenBytes() {
         return unwrittenBytes;
+    }
+
+    long findOldestUnsentCut() {
+        return Arrays.stream(routing.consumerPartitions())
+                .mapToLong(consumer -> publisher.findOldestUnsentCut(stageId.toStreamId(consumer)))
+                .min()
+                .orElseThrow();
     }
 
     void writeSegments(StoreUpdate update) {

@@ -4,6 +4,7 @@ import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.projector.state.StoreWriter;
 import io.lockstep.storage.StateStore;
+import java.util.function.LongSupplier;
 
 /** What all stages of a node share. {@code outputRetentionBytes} limits the stored output of each stage. */
 public record StageServices(
@@ -12,4 +13,5 @@ public record StageServices(
         StateCache cache,
         StreamPublisher publisher,
         StageScheduler scheduler,
-        long outputRetentionBytes) {}
+        long outputRetentionBytes,
+        LongSupplier usableDiskBytes) {}

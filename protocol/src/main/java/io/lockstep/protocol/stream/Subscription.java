@@ -16,6 +16,7 @@ public final class Subscription {
     private static final int NO_NODE = -1;
     private static final int STALLED_PROBE_TICKS = 2;
     private static final int PERIODIC_PROBE_TICKS = 40;
+    private static final int MAX_PRODUCER_LAG_CUTS = 100;
 
     /** Gives a restarting replica time to answer before the position is declared lost. */
     private static final int NOT_RETAINED_TIMEOUT_TICKS = 100;
@@ -114,7 +115,10 @@ public final class Subscription {
         boolean shouldSubscribe = nodeId == producerNodeId
                 ? !status.isSubscribed()
                 : nodeId == choosePreferredProducer() && status.endPosition().compareTo(probedPosition) >= 0;
-        if (endsStall || shouldSubscribe) {
+        boolean outrunsProducer = nodeId != producerNodeId
+                && frames.isEmpty()
+                && status.endPosition().cut() - position.cut() > MAX_PRODUCER_LAG_CUTS;
+        if (endsStall || outrunsProducer || shouldSubscribe) {
             subscribeTo(nodeId);
         }
     }

@@ -53,7 +53,9 @@ public final class ViewQueryValidator {
                     : "the cast to " + expression.type();
             throw refuse(construct)
                     .withDetail(
-                            "Its result can change while the tables stay the same, or depends on a session setting.");
+                            "Its result can change while the tables stay the same, or depends on a session setting.")
+                    .withHint(
+                            "Convert a timestamptz with AT TIME ZONE first; apply now() and random() in the query that reads the view.");
         }
     }
 
