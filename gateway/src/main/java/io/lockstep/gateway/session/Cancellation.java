@@ -17,8 +17,12 @@ public final class Cancellation {
     public void cancel(SqlError error) {
         if (reason == null) {
             reason = error;
-            // Nested requests end before the outer one, whose failure ends the statement.
-            List.copyOf(listeners).reversed().forEach(Runnable::run);
+            // Nested requests end first. That may complete the outer ones, and even start the next statement.
+            for (Runnable listener : List.copyOf(listeners).reversed()) {
+                if (listeners.remove(listener)) {
+                    listener.run();
+                }
+            }
         }
     }
 

@@ -225,11 +225,10 @@ public final class Transaction {
     /** Handles the failure of a statement. Locks are released at once, unless a savepoint can resume the block. */
     public CompletableFuture<Void> abort() {
         boolean wasInBlock = isInBlock;
-        return (savepoints.isEmpty() || (writes != null && !writes.isRecoverable()) ? rollBack() : Futures.DONE)
-                .thenRun(() -> {
-                    isInBlock = wasInBlock;
-                    isFailed = wasInBlock;
-                });
+        return (savepoints.isEmpty() ? rollBack() : Futures.DONE).thenRun(() -> {
+            isInBlock = wasInBlock;
+            isFailed = wasInBlock;
+        });
     }
 
     public void createSavepoint(String name) {

@@ -51,7 +51,7 @@ final class WriteSet {
     private final SequencedMap<ByteKey, Participant> participants = LinkedHashMap.newLinkedHashMap(1);
     private int unsentCallCount;
     private long unsentBytes;
-    private boolean isRecoverable = true;
+
     private boolean hasFailedStatement;
     /** The error of a write, which stands until a rollback to a savepoint. */
     private @Nullable SqlError failure;
@@ -86,11 +86,6 @@ final class WriteSet {
 
     boolean isFull() {
         return unsentCallCount >= FULL_CALL_COUNT || unsentBytes >= FULL_BYTES;
-    }
-
-    /** Returns whether the shards still hold the transaction, so that it can go on from a savepoint. */
-    boolean isRecoverable() {
-        return isRecoverable;
     }
 
     /** Returns whether the last failure belongs to a statement, as opposed to the commit that followed it. */
@@ -166,10 +161,13 @@ final class WriteSet {
         // A commit in flight may still succeed, so a cancellation only ends lock waits and the replies decide.
         return session.cancellation()
                 .addListener(replies, () -> {
-                    isRecoverable = false;
-                    targets.forEach(participant -> participant.transaction.rollback());
+                    for (Participant participant : targets) {
+                        if (!participant.isLocked) {
+                            participant.transaction.rollback();
+                        }
+                    }
                 })
-                .thenRun(() -> throwFirstError(targets));
+                .thenRun(() -> throwFirstError(targets, commits));
     }
 
     /** Never fails: the outcome is recorded in {@code participant}. */
@@ -212,8 +210,9 @@ final class WriteSet {
                 });
     }
 
-    private void throwFirstError(List<Participant> targets) {
-        SqlError error = null;
+    private void throwFirstError(List<Participant> targets, boolean commits) {
+        // The cancellation may have rolled back a request that went on to succeed.
+        SqlError error = commits ? null : session.cancellation().reason();
         int committedCount = 0;
         hasFailedStatement = false;
         for (Participant participant : targets) {
