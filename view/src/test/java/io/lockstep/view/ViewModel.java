@@ -59,11 +59,11 @@ public final class ViewModel {
 
     public ViewModel(long seed) {
         random = new Random(seed);
-        checkState(LAYOUT.lookups().size() == 2, "expected 2 lookups in %s", LAYOUT);
+        checkState(LAYOUT.lookups().size() == 3, "expected 3 lookups in %s", LAYOUT);
         LAYOUT.lookups().forEach(_ -> lookups.add(new HashMap<>()));
     }
 
-    /** Items, inner-joined to products on an integer and left-joined to tags on a text, with two computed columns. */
+    /** Items, joined to products and ratings on one integer and to tags on a text, with two computed columns. */
     private static Plan createQuery() {
         Plan items = scanTable(1, SqlType.BIGINT, SqlType.BIGINT, SqlType.BIGINT, SqlType.BIGINT, SqlType.TEXT);
         Plan products = scanTable(2, SqlType.BIGINT, SqlType.TEXT, SqlType.BIGINT);
@@ -75,20 +75,16 @@ public final class ViewModel {
                 List.of(getColumn(items, 3)),
                 List.of(getColumn(products, 0)),
                 Expressions.TRUE);
-        Plan joined = new Plan.Join(
-                Plan.JoinKind.LEFT,
-                priced,
-                tags,
-                List.of(getColumn(priced, 4)),
-                List.of(getColumn(tags, 0)),
-                Expressions.TRUE);
+        Plan tagged = new Plan.Join(Plan.JoinKind.LEFT, priced, tags, List.of(getColumn(priced, 4)), List.of(getColumn(tags, 0)), Expressions.TRUE);
+Plan ratings = scanTable(4, SqlType.BIGINT, SqlType.BIGINT);
+Plan joined = new Plan.Join(Plan.JoinKind.LEFT, tagged, ratings, List.of(getColumn(tagged, 3)), List.of(getColumn(ratings, 0)), Expressions.TRUE);
         return new Plan.Project(
                 joined,
                 List.of(
                         getColumn(joined, 1),
                         getColumn(joined, 2),
                         getColumn(joined, 4),
-                        getColumn(joined, 6),
+                        getColumn(joined, 6), getColumn(joined, 11),
                         new Expression.Coalesce(
                                 List.of(getColumn(joined, 9), new Expression.Literal(-1L, SqlType.BIGINT)),
                                 SqlType.BIGINT),

@@ -1,5 +1,7 @@
 package io.lockstep.view.durability;
 
+import io.lockstep.protocol.view.IndexLayout;
+
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.TableManifest;
@@ -14,8 +16,8 @@ import java.util.List;
 public record Checkpoint(int formatVersion, StreamPosition position, long nextDiskId, List<TableManifest> tables) {
     static final int FORMAT_VERSION = 1;
 
-    public static Checkpoint createEmpty(long startCut, int lookupCount) {
+    public static Checkpoint createEmpty(long startCut, IndexLayout layout) {
         return new Checkpoint(
-                FORMAT_VERSION, new StreamPosition(startCut, 0), 1, IndexTables.createEmptyManifests(lookupCount));
+                FORMAT_VERSION, new StreamPosition(startCut, 0), 1, IndexTables.createEmptyManifests(layout));
     }
 }

@@ -1,5 +1,7 @@
 package io.lockstep.view.memory;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import java.lang.invoke.MethodHandles;
@@ -30,14 +32,22 @@ public final class Arena {
     private static final int IS_PREVIOUS_FREE = 2;
     private static final int NEXT_LINK = 0;
     private static final int PREVIOUS_LINK = Long.BYTES;
-    /** Smaller regions have one bin per size, and larger ones one bin per power of two. */
+    /** Smaller regions have one bin per size, and larger ones eight bins per power of two. */
     private static final int EXACT_BIN_LIMIT = 4096;
+private static final int SUBDIVISION_BITS = 3;
+private static final int SIZES_PER_POWER_OF_TWO = 16;
+/** About the sum of all cacheable sizes, so that the cached regions never exceed one slab. */
+private static final int SLAB_BYTES_PER_CACHED_REGION = 128 << 10;
+private static final int MAX_CACHED_REGIONS = 64;
     /** Leaves room for the array header, so that a slab fills whole collector regions. */
     private static final int ARRAY_HEADER_BYTES = 32;
 
     private final int slabCapacity;
     private final long[] binHeads = new long[getBin(Integer.MAX_VALUE) + 1];
-    private final BitSet nonEmptyBins = new BitSet();
+    /** Recently freed regions by bin, not coalesced. Reusing one touches only memory that is still in the CPU cache. */
+private final LongArrayList[] cachedRegions = new LongArrayList[EXACT_BIN_LIMIT / ALIGNMENT];
+private final int maxCachedRegions;
+private final BitSet nonEmptyBins = new BitSet();
     private final BitSet usedSlabs = new BitSet();
     private volatile byte[][] slabs = new byte[16][];
     private long allocatedBytes;
@@ -46,6 +56,8 @@ public final class Arena {
     /** Creates an arena that grows by {@code slabBytes}, a power of two. A larger block gets a slab of its own. */
     public Arena(int slabBytes) {
         slabCapacity = slabBytes - ARRAY_HEADER_BYTES - ALIGNMENT;
+maxCachedRegions = Math.min(MAX_CACHED_REGIONS, slabBytes / SLAB_BYTES_PER_CACHED_REGION);
+Arrays.setAll(cachedRegions, _ -> new LongArrayList());
     }
 
     public byte[] getSlab(long address) {
@@ -79,17 +91,9 @@ public final class Arena {
 
     /** Copies a range of {@code source} into a new block and returns its address. */
     public long allocate(byte[] source, int offset, int length) {
-        int size = Math.max(MIN_REGION_BYTES, (length + HEADER_BYTES + ALIGNMENT - 1) & -ALIGNMENT);
-        long address = takeFreeRegion(size);
-        int remainder = getSize(address) - size;
-        if (remainder >= MIN_REGION_BYTES) {
-            addFreeRegion(address + size, remainder);
-        } else {
-            size += remainder;
-            setHeader(address + size, getHeader(address + size) & ~IS_PREVIOUS_FREE);
-        }
-        setHeader(address, size);
-        allocatedBytes += size;
+        int size = roundUpToBin(Math.max(MIN_REGION_BYTES, length + HEADER_BYTES));
+        long address = size < EXACT_BIN_LIMIT && !cachedRegions[getBin(size)].isEmpty() ? takeCachedRegion(size) : carveRegion(size);
+allocatedBytes += getSize(address);
         byte[] slab = getSlab(address);
         INTS.set(slab, getOffset(address) - Integer.BYTES, length);
         System.arraycopy(source, offset, slab, getOffset(address), length);
@@ -98,11 +102,35 @@ public final class Arena {
 
     /** Frees a block that no reader can reach. */
     public void free(long address) {
-        int header = getHeader(address);
-        checkState((header & IS_FREE) == 0, "block %s is already free", address);
-        long start = address;
-        int size = getSize(address);
-        allocatedBytes -= size;
+    checkState((getHeader(address) & IS_FREE) == 0, "block %s is already free", address);
+    int size = getSize(address);
+    allocatedBytes -= size;
+    if (size >= EXACT_BIN_LIMIT || size != roundUpToBin(size) || cachedRegions[getBin(size)].size() >= maxCachedRegions) {
+        coalesce(address);
+    } else {
+        cachedRegions[getBin(size)].push(address);
+    }
+}
+
+private long takeCachedRegion(int size) { return cachedRegions[getBin(size)].popLong(); }
+
+private long carveRegion(int size) {
+    long address = takeFreeRegion(size);
+    int regionSize = getSize(address);
+    if (regionSize - size >= MIN_REGION_BYTES) {
+        setHeader(address, size);
+        addFreeRegion(address + size, regionSize - size);
+    } else {
+        setHeader(address, regionSize);
+        setHeader(address + regionSize, getHeader(address + regionSize) & ~IS_PREVIOUS_FREE);
+    }
+    return address;
+}
+
+private void coalesce(long address) {
+    int header = getHeader(address);
+    long start = address;
+    int size = getSize(address);
         if ((getHeader(address + size) & IS_FREE) != 0) {
             size += unlink(address + size);
         }
@@ -119,7 +147,7 @@ public final class Arena {
     }
 
     private long takeFreeRegion(int size) {
-        int bin = nonEmptyBins.nextSetBit(size < EXACT_BIN_LIMIT ? getBin(size) : getBin(size) + 1);
+        int bin = nonEmptyBins.nextSetBit(getBin(size));
         if (bin < 0) {
             return addSlab(Math.max(size, slabCapacity));
         }
@@ -181,10 +209,20 @@ public final class Arena {
     }
 
     private static int getBin(int size) {
-        return size < EXACT_BIN_LIMIT
-                ? size / ALIGNMENT
-                : EXACT_BIN_LIMIT / ALIGNMENT + Integer.SIZE - Integer.numberOfLeadingZeros(size);
-    }
+    int shift = getBinWidthShift(size);
+    return size < EXACT_BIN_LIMIT ? size >> shift : EXACT_BIN_LIMIT / ALIGNMENT + (shift << SUBDIVISION_BITS) + (size >> shift);
+}
+
+/** Returns the smallest size of a bin, so that a freed region can serve the next request of the same size. */
+private static int roundUpToBin(int size) {
+    // Few distinct sizes make it likely that a cached region fits.
+int width = Math.max(1 << getBinWidthShift(size), Integer.highestOneBit(size) / SIZES_PER_POWER_OF_TWO);
+    return (size + width - 1) & -width;
+}
+
+private static int getBinWidthShift(int size) {
+    return Integer.numberOfTrailingZeros(size < EXACT_BIN_LIMIT ? ALIGNMENT : Integer.highestOneBit(size) >> SUBDIVISION_BITS);
+}
 
     private int getSize(long address) {
         return getHeader(address) & -ALIGNMENT;

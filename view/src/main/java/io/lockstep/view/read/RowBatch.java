@@ -80,11 +80,11 @@ final class RowBatch {
 
     void joinLookups(ReadProgram program, IndexTables tables, long cut) {
         for (ReadProgram.Join join : program.joins) {
-            if (!join.reusesKeys()) {
-                addLookupKeys(join.keyFields());
-            }
             LookupTable table = tables.getLookup(join.lookupIndex());
-            lookups.prefetch(table);
+if (!join.reusesKeys()) {
+    addLookupKeys(join.keyFields());
+    lookups.prefetch(table);
+}
             findLookupRows(join, table, cut);
         }
     }
@@ -123,7 +123,7 @@ final class RowBatch {
         for (int row = 0; row < size; row++) {
             if (lookupKeyIndexes[row] != keyIndex) {
                 keyIndex = lookupKeyIndexes[row];
-                address = keyIndex == NULL_KEY ? BlockAccess.NULL_ROW_ADDRESS : lookups.find(table, keyIndex, cut);
+                address = keyIndex == NULL_KEY ? BlockAccess.NULL_ROW_ADDRESS : lookups.find(table, join.lookupIndex(), keyIndex, cut);
             }
             rowAddresses[base + row] = address;
             if (address == BlockAccess.NULL_ROW_ADDRESS && join.isInner()) {

@@ -1,5 +1,9 @@
 package io.lockstep.view.read;
 
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import com.google.common.base.Throwables;
+
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -78,7 +82,13 @@ final class RowWriter {
                     batch.readValue(computation.inputFields()[i], row);
         }
         scratch.reset();
-        RowCodec.writeValue(scratch, computation.evaluator().evaluate(combinedRow, EvaluationContext.EMPTY));
+        try {
+    RowCodec.writeValue(scratch, computation.evaluator().evaluate(combinedRow, EvaluationContext.EMPTY));
+} catch (RuntimeException failure) {
+    // Any other exception would count as corruption, and one query would discard every replica in turn.
+    Throwables.throwIfInstanceOf(failure, SqlException.class);
+    throw new SqlException(SqlState.INTERNAL_ERROR, "cannot compute a view column: " + failure);
+}
         return scratch.array();
     }
 }

@@ -1,5 +1,7 @@
 package io.lockstep.view.replica;
 
+import java.util.ArrayDeque;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.view.ViewMessage;
@@ -13,8 +15,7 @@ import java.util.Map;
 /** Decides which cuts the replicas of a node retain, from the recent progress of the cluster and from leased pins. */
 public final class CutHistory {
     public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-    private static final int HISTORY_TICKS = 20;
-    private static final int MAX_LAG_TICKS = 10;
+    private static final int HISTORY_TICKS = 10;
 
     private record Lease(ViewMessage.PinCuts pins, long renewedNanos) {}
 
@@ -52,32 +53,24 @@ public final class CutHistory {
     }
 
     boolean isLagging(long cut) {
-        return cut < recentCuts[MAX_LAG_TICKS];
+        return cut < recentCuts[HISTORY_TICKS];
     }
 
-    /** Lets {@code tables} discard the cuts that are neither recent nor pinned. */
-    void updateRetention(IndexTables tables) {
-        Retention retention = tables.getRetention();
-        long horizon = Math.min(tables.getPublishedCut(), recentCuts[HISTORY_TICKS]);
-        if (horizon > retention.horizon() || hasReleasedPin(retention)) {
-            tables.setRetention(retention.advanceTo(horizon, pinnedCuts));
+    /**
+ * Returns the task that, on each tick, lets {@code tables} discard the cuts that are neither recent nor pinned. A cut is
+ * recent for a fixed time after it was last the newest readable one, so that a reader can pin it even if the replica lags.
+ */
+Runnable createRetentionTask(IndexTables tables) {
+    ArrayDeque<Long> readableCuts = new ArrayDeque<>();
+    return () -> {
+        readableCuts.add(Math.min(tables.getPublishedCut(), recentCuts[0]));
+        long horizon = readableCuts.size() > HISTORY_TICKS ? readableCuts.remove() : 0;
+        if (tables.getAvailability() == IndexTables.Availability.CATCHING_UP) {
+            horizon = Math.min(tables.getPublishedCut(), recentCuts[HISTORY_TICKS]);
         }
-    }
+        tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts)); }; }
 
-    private void collectPinnedCuts() {
-        pinnedCuts = leases.values().stream()
-                .flatMapToLong(lease -> Arrays.stream(lease.pins().cuts()))
-                .distinct()
-                .sorted()
-                .toArray();
-    }
-
-    private boolean hasReleasedPin(Retention retention) {
-        for (long cut : retention.pinnedCuts()) {
-            if (Arrays.binarySearch(pinnedCuts, cut) < 0) {
-                return true;
-            }
-        }
-        return false;
-    }
+private void collectPinnedCuts() {
+ pinnedCuts = leases.values().stream().flatMapToLong(lease -> Arrays.stream(lease.pins().cuts())).distinct().sorted().toArray();
+}
 }

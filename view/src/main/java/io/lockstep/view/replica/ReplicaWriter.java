@@ -50,6 +50,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final FrameLog log;
     private final IndexTables tables;
     private final FrameApplier applier;
+private final Runnable retentionTask;
     private final Checkpointer checkpointer;
     private final ArrayDeque<Frame> replayedFrames = new ArrayDeque<>();
     private final BlockSweep preloadSweep = new BlockSweep(0);
@@ -59,6 +60,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private boolean isReading;
     private boolean isPreloading;
+private boolean isVacuumDue;
 
     ReplicaWriter(
             ReplicaContext context,
@@ -75,7 +77,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         store = new CheckpointStore(context.store(), key);
         log = new FrameLog(context.runtime().disk(), key);
         applier = new FrameApplier(tables, checkpoint.position());
-        checkpointer = new Checkpointer(
+        retentionTask = context.history().createRetentionTask(tables);
+checkpointer = new Checkpointer(
                 context.loop(),
                 context.memory().getReclaimer().getArena(),
                 store,
@@ -90,7 +93,13 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         return tables;
     }
 
-    Checkpointer getCheckpointer() {
+    /** Follows each {@link CutHistory#onTick}. */
+public void onTick() {
+    retentionTask.run();
+    isVacuumDue = true;
+}
+
+Checkpointer getCheckpointer() {
         return checkpointer;
     }
 
@@ -115,9 +124,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
             publishIfComplete();
             hasMore = acceptsFrames && tables.getMissingBlocks().isEmpty() && applySlice();
             publishIfComplete();
-            for (VersionedTable table : tables.listTables()) {
-                hasMore |= table.vacuum(VACUUM_SLICE_BLOCKS);
-            }
+            hasMore |= isVacuumDue && vacuumSlice();
             startReading();
         }
         updateAvailability();
@@ -166,14 +173,23 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         return true;
     }
 
-    private void publishIfComplete() {
+    private boolean vacuumSlice() {
+    boolean hasMore = false;
+    for (VersionedTable table : tables.listTables()) {
+        hasMore |= table.vacuum(VACUUM_SLICE_BLOCKS);
+    }
+    isVacuumDue = hasMore || !tables.getMissingBlocks().isEmpty();
+    return hasMore;
+}
+
+private void publishIfComplete() {
         long completeCut = applier.getPosition().cut() - 1;
         if (applier.isComplete()
                 && completeCut >= definition.startCut().number()
                 && completeCut > tables.getPublishedCut()) {
             tables.publish(completeCut);
         }
-        context.history().updateRetention(tables);
+        
         writeIfDue();
     }
 

@@ -228,7 +228,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         long startCut = definition.startCut().number();
         runBlocking(
                 () -> store.recover(
-                        Checkpoint.createEmpty(startCut, layout.lookups().size())),
+                        Checkpoint.createEmpty(startCut, layout)),
                 checkpoint -> {
                     var tables = new IndexTables(
                             layout,

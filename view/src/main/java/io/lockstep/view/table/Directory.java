@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable B-tree from the lower bound of each chunk to its block id. The first lower bound is the empty key. */
 final class Directory {
     private static final int MAX_FANOUT = 64;
+private static final int PREFIXES_PER_CACHE_LINE = 8;
 
     /** One entry of a node: a block id in a leaf, otherwise a child. */
     record Item(byte[] lowerBound, int blockId, @Nullable Directory child) {}
@@ -73,17 +74,27 @@ final class Directory {
     /** Returns the index of the last lower bound in this node that is not above the key. */
     int findFloor(byte[] key, int length) {
         long prefix = Keys.getPrefix(key, 0, length) ^ Long.MIN_VALUE;
-        int floor = 0;
-        for (int count = prefixes.length; count > 1; count -= count / 2) {
-            int middle = floor + count / 2;
-            long boundPrefix = prefixes[middle];
-            if (boundPrefix != prefix) {
-                floor = boundPrefix < prefix ? middle : floor;
-            } else if (Keys.compare(bounds, boundOffsets[middle], boundOffsets[middle + 1], key, 0, length) <= 0) {
-                floor = middle;
-            }
+        // Unlike the probes of a binary search, these loads are independent, so their cache misses overlap.
+int lineStart = 0;
+for (int i = PREFIXES_PER_CACHE_LINE; i < prefixes.length; i += PREFIXES_PER_CACHE_LINE) {
+    lineStart += prefixes[i] <= prefix ? PREFIXES_PER_CACHE_LINE : 0;
+}
+int floor = lineStart;
+for (int i = lineStart + 1; i < Math.min(prefixes.length, lineStart + PREFIXES_PER_CACHE_LINE); i++) {
+    floor += prefixes[i] <= prefix ? 1 : 0;
+}
+return prefixes[floor] == prefix ? findFloorAmongTies(key, length, floor) : floor;
+}
+
+private int findFloorAmongTies(byte[] key, int length, int lastTie) {
+    int floor = 0;
+    for (int count = lastTie + 1; count > 1; count -= count / 2) {
+        int middle = floor + count / 2;
+        if (prefixes[middle] < prefixes[lastTie] || Keys.compare(bounds, boundOffsets[middle], boundOffsets[middle + 1], key, 0, length) <= 0) {
+            floor = middle;
         }
-        return floor;
+    }
+    return floor;
     }
 
     int findBlockId(byte[] key, int length) {

@@ -71,10 +71,10 @@ final class EntryCursor {
         return false;
     }
 
-    /** Finds a left-aligned key of at most eight bytes. The prefix decides, because no key is a prefix of another. */
-    boolean seekPacked(long key) {
-        while (nextEntry()) {
-            if (Keys.getPrefix(bytes, keyStart, keyEnd) == key) {
+    /** Finds a left-aligned key of at most eight bytes followed by {@code suffix}. No such key is a prefix of another. */
+boolean seekPacked(long key, byte suffix) {
+while (nextEntry()) {
+if (Keys.getPrefix(bytes, keyStart, keyEnd - 1) == key && bytes[keyEnd - 1] == suffix) {
                 return true;
             }
         }

@@ -1,5 +1,12 @@
 package io.lockstep.view.table;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 import com.google.common.collect.ImmutableList;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
@@ -48,21 +55,29 @@ public final class IndexTables {
         spine = new SortedTable(reclaimer, missingBlocks, manifests.get(0));
         rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1));
         partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2));
-        lookups = manifests.stream()
-                .skip(FIRST_LOOKUP_INDEX)
-                .map(manifest -> new LookupTable(reclaimer, missingBlocks, manifest))
-                .toArray(LookupTable[]::new);
-        tables = ImmutableList.<VersionedTable>builder()
-                .add(spine, rangeErrors, partitionErrors)
-                .add(lookups)
-                .build();
+        List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
+lookups = new LookupTable[layout.lookups().size()];
+for (List<Integer> group : groupLookups(layout)) {
+    var table = new LookupTable(reclaimer, missingBlocks, manifests.get(restored.size()));
+    restored.add(table);
+    for (int index : group) {
+        lookups[index] = table;
+    }
+}
+tables = List.copyOf(restored);
         retention = Retention.from(oldestCut);
         setRetention(retention);
     }
 
-    public static List<TableManifest> createEmptyManifests(int lookupCount) {
-        return Collections.nCopies(FIRST_LOOKUP_INDEX + lookupCount, TableManifest.createEmpty());
-    }
+    public static List<TableManifest> createEmptyManifests(IndexLayout layout) {
+    return Collections.nCopies(FIRST_LOOKUP_INDEX + groupLookups(layout).size(), TableManifest.createEmpty());
+}
+
+/** Groups the lookups that share a table: they have the same reference columns, and one byte distinguishes their channels. */
+private static Collection<List<Integer>> groupLookups(IndexLayout layout) {
+    return IntStream.range(0, layout.lookups().size()).boxed()
+        .collect(Collectors.groupingBy(index -> Map.entry(layout.lookups().get(index).referenceColumns(), index >> Byte.SIZE), LinkedHashMap::new, Collectors.toList())).values();
+}
 
     public IndexLayout getLayout() {
         return layout;

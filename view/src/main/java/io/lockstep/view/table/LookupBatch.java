@@ -1,5 +1,7 @@
 package io.lockstep.view.table;
 
+import io.lockstep.protocol.stream.ChangeFormat;
+
 import java.util.Arrays;
 
 /** Looks up several keys of a {@link LookupTable} in stages, so that their cache misses overlap. Used by one reader. */
@@ -38,9 +40,11 @@ public final class LookupBatch {
 
     /** Like {@link #addPackedKey}, for any key. */
     public int addKey(byte[] key) {
-        if (keyCount == 0 || packedKeys[keyCount - 1] != 0 || !Arrays.equals(longKeys[keyCount - 1], key)) {
-            packedKeys[keyCount] = 0;
-            longKeys[keyCount] = key;
+        byte[] previous = keyCount > 0 && packedKeys[keyCount - 1] == 0 ? longKeys[keyCount - 1] : null;
+if (previous == null || !Arrays.equals(previous, 0, previous.length - 1, key, 0, key.length)) {
+packedKeys[keyCount] = 0;
+// The extra byte is for the channel.
+longKeys[keyCount] = Arrays.copyOf(key, key.length + 1);
             hashes[keyCount++] = Keys.hash(key, 0, key.length);
         }
         return keyCount - 1;
@@ -55,8 +59,14 @@ public final class LookupBatch {
         }
     }
 
-    /** Returns the address of the row that the key at {@code index} has at {@code cut}, or {@link BlockAccess#NULL_ROW_ADDRESS}. */
-    public long find(LookupTable table, int index, long cut) {
+    private static boolean seekLongKey(EntryCursor entry, byte[] key, byte channel) {
+    key[key.length - 1] = channel;
+    return entry.seek(key, 0, key.length);
+}
+
+/** Returns the address of the row that the key at {@code index} has at {@code cut}, or {@link BlockAccess#NULL_ROW_ADDRESS}. */
+    public long find(LookupTable table, int lookupIndex, int index, long cut) {
+byte channel = (byte) (ChangeFormat.FIRST_LOOKUP_CHANNEL + lookupIndex);
         // A local cursor stays in registers, and storing its array needs no collector barrier.
         EntryCursor entry = new EntryCursor();
         int bucket;
@@ -64,8 +74,7 @@ public final class LookupBatch {
             bucket = table.findBucket(hashes[index]);
             long blockAddress = access.open(table.blocks, bucket, entry);
             if (packedKeys[index] != 0
-                    ? entry.seekPacked(packedKeys[index])
-                    : entry.seek(longKeys[index], 0, longKeys[index].length)) {
+                    ? entry.seekPacked(packedKeys[index], channel) : seekLongKey(entry, longKeys[index], channel)) {
                 return entry.seekVersion(cut)
                         ? blockAddress + entry.valueStart - entry.blockStart
                         : BlockAccess.NULL_ROW_ADDRESS;

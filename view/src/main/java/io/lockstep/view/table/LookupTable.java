@@ -8,11 +8,12 @@ import io.lockstep.view.memory.EpochReclaimer;
 import java.util.Set;
 import java.util.function.Function;
 
-/** A map from a join key to a row. It uses linear hashing: block ids are bucket numbers, and buckets split one by one. */
+/** Maps a join key to the rows of all the lookups that use it, so that they share their cache misses. An entry's key is the join key and one byte for the lookup's channel. The table uses linear hashing: block ids are bucket numbers, and buckets split one by one. */
 public final class LookupTable extends VersionedTable {
     private static final int ENTRIES_PER_BUCKET = 3;
 
-    private volatile int bucketCount;
+    private final ByteWriter key = new ByteWriter();
+private volatile int bucketCount;
 
     public LookupTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest) {
         super(reclaimer, missingBlocks, manifest.entryCount());
@@ -44,11 +45,11 @@ public final class LookupTable extends VersionedTable {
         if (!openBlock(findBucket(Keys.hash(payload, from, to)))) {
             return false;
         }
-        seekNewestValue(payload, from, to);
-        writeVersion(
-                payload,
-                from,
-                to,
+        key.reset();
+key.writeBytes(payload, from, to - from);
+key.writeByte(change.channel());
+seekNewestValue(key.array(), 0, key.size());
+writeVersion(key.array(), 0, key.size(),
                 cut,
                 payload,
                 change.valueOffset(),
@@ -74,18 +75,20 @@ public final class LookupTable extends VersionedTable {
         }
     }
 
-    private static int getSplitSource(int newBucket) {
+    private static int hashJoinKey(EntryCursor entry) { return Keys.hash(entry.bytes, entry.keyStart, entry.keyEnd - 1); }
+
+private static int getSplitSource(int newBucket) {
         return newBucket - Integer.highestOneBit(newBucket);
     }
 
     /** Shrinks the source last, so a reader that misses a moved key then sees the new count and retries. */
     private void splitBucket(int source, int target) {
-        rebuildEntries(moved -> findBucket(Keys.hash(moved.bytes, moved.keyStart, moved.keyEnd), target + 1) == target);
+        rebuildEntries(moved -> findBucket(hashJoinKey(moved), target + 1) == target);
         int id = blocks.add(builder.getBlock().array(), 0, builder.getBlock().size());
         checkState(id == target, "bucket %s got block id %s", target, id);
         inheritVacuum(source, target);
         bucketCount = target + 1;
-        rebuildEntries(kept -> findBucket(Keys.hash(kept.bytes, kept.keyStart, kept.keyEnd)) == source);
+        rebuildEntries(kept -> findBucket(hashJoinKey(kept)) == source);
         storeBlock(source, builder.getBlock());
     }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over a key range of a {@link SortedTable} in either direction. Reusable, and used by one reader. */
 public final class RowCursor {
     private static final int MAX_DEPTH = 12;
+private static final int NO_CHUNK = -1;
 
     private final BlockAccess access;
     private final EntryCursor entry = new EntryCursor();
@@ -16,7 +17,9 @@ public final class RowCursor {
     /** The entries of the current chunk that a reverse scan has yet to visit. */
     private final IntArrayList remainingOffsets = new IntArrayList();
 
-    private @Nullable BlockTable blocks;
+    private @Nullable SortedTable table;
+/** Only a scan that has met a deleted row pays for consulting {@link EmptyChunks}. */
+private long skippedRowCut;
     private byte[] from = {};
     private byte @Nullable [] to;
     private boolean isReverse;
@@ -29,12 +32,13 @@ public final class RowCursor {
     }
 
     /** Positions the cursor before the first entry of {@code [lowerBound, upperBound)} in the given direction. */
-    public void open(SortedTable table, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse) {
-        blocks = table.blocks;
+    public void open(SortedTable source, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse) {
+table = source;
+skippedRowCut = 0;
         from = lowerBound;
         to = upperBound;
         isReverse = reverse;
-        descend(table.getDirectory(), 0, reverse ? upperBound : lowerBound);
+        openChunk(descend(source.getDirectory(), 0, reverse ? upperBound : lowerBound));
         if (!reverse) {
             entry.seek(lowerBound, 0, lowerBound.length);
             entry.moveBefore(entry.entryStart);
@@ -57,6 +61,7 @@ public final class RowCursor {
     /** Returns the multiplicity of the current row at {@code cut}. If it is positive, {@link #getRowStart} is valid. */
     public long readWeight(long cut) {
         if (!entry.seekVersion(cut)) {
+skippedRowCut = cut;
             return 0;
         }
         entry.position = entry.valueStart;
@@ -103,41 +108,45 @@ public final class RowCursor {
     }
 
     private boolean openAdjacentChunk() {
-        for (int depth = leafDepth; depth >= 0 && !access.hasMissed(); depth--) {
-            int index = pathIndexes[depth] + (isReverse ? -1 : 1);
-            Directory node = pathNodes[depth];
-            if (index >= 0 && index < node.size()) {
-                pathIndexes[depth] = index;
-                if (node.isLeaf()) {
-                    openChunk(node.getBlockId(index));
-                } else {
-                    descend(node.getChild(index), depth + 1, null);
-                }
-                return true;
-            }
+    for (int id = moveToAdjacentChunk(); id != NO_CHUNK && !access.hasMissed(); id = moveToAdjacentChunk()) {
+        if (skippedRowCut == 0 || !requireNonNull(table).emptyChunks.isEmptyAt(id, skippedRowCut)) {
+            openChunk(id);
+            return true;
         }
-        return false;
     }
+    return false;
+}
 
-    /** Opens the chunk of {@code key} under {@code root}, or without a key the first one in scan direction. */
-    private void descend(Directory root, int rootDepth, byte @Nullable [] key) {
+private int moveToAdjacentChunk() {
+    for (int depth = leafDepth; depth >= 0; depth--) {
+        int index = pathIndexes[depth] + (isReverse ? -1 : 1);
+        Directory node = pathNodes[depth];
+        if (index >= 0 && index < node.size()) {
+            pathIndexes[depth] = index;
+            return node.isLeaf() ? node.getBlockId(index) : descend(node.getChild(index), depth + 1, null);
+        }
+    }
+    return NO_CHUNK;
+}
+
+/** Moves to the chunk of {@code key} under {@code root}, or without a key to the first one in scan direction. */
+private int descend(Directory root, int rootDepth, byte @Nullable [] key) {
         Directory node = root;
         for (leafDepth = rootDepth; ; leafDepth++) {
             int index = key != null ? node.findFloor(key, key.length) : isReverse ? node.size() - 1 : 0;
             pathNodes[leafDepth] = node;
             pathIndexes[leafDepth] = index;
             if (node.isLeaf()) {
-                openChunk(node.getBlockId(index));
-                return;
+                return node.getBlockId(index);
             }
             node = node.getChild(index);
         }
     }
 
     private void openChunk(int id) {
-        BlockTable table = requireNonNull(blocks);
-        access.prefetch(table.getSlot(id), SortedTable.MAX_CHUNK_BYTES * 3 / 4);
-        arrayAddress = access.open(table, id, entry) - entry.blockStart;
+        BlockTable blocks = requireNonNull(table).blocks;
+access.prefetch(blocks.getSlot(id), SortedTable.MAX_CHUNK_BYTES * 3 / 4);
+arrayAddress = access.open(blocks, id, entry) - entry.blockStart;
         if (isReverse) {
             remainingOffsets.clear();
             while (entry.nextEntry() && isBelowUpperBound()) {

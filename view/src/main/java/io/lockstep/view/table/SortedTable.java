@@ -24,7 +24,8 @@ public final class SortedTable extends VersionedTable {
 
     private final ByteWriter key = new ByteWriter();
     private final ByteWriter value = new ByteWriter();
-    private volatile Directory directory;
+    final EmptyChunks emptyChunks = new EmptyChunks();
+private volatile Directory directory;
 
     public SortedTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest) {
         super(reclaimer, missingBlocks, manifest.entryCount());
@@ -89,6 +90,7 @@ public final class SortedTable extends VersionedTable {
                 : content.size() > MAX_CHUNK_BYTES && trySplitChunk(id, content);
         if (!isRestructured) {
             blocks.replace(id, content.array(), 0, content.size());
+updateEmptySinceCut(id, content.array(), 0, content.size());
         }
     }
 
@@ -120,8 +122,9 @@ public final class SortedTable extends VersionedTable {
         int commonLength =
                 Arrays.mismatch(bytes, previousKeyStart, previousKeyEnd, bytes, entry.keyStart, entry.keyEnd);
         byte[] separator = Arrays.copyOfRange(bytes, entry.keyStart, entry.keyStart + commonLength + 1);
-        int leftId = blocks.add(bytes, 0, entry.entryStart);
-        int rightId = blocks.add(bytes, entry.entryStart, content.size() - entry.entryStart);
+        int splitOffset = entry.entryStart;
+int leftId = addChunk(bytes, 0, splitOffset);
+int rightId = addChunk(bytes, splitOffset, content.size());
         inheritVacuum(id, leftId);
         inheritVacuum(id, rightId);
         replaceChunk(
@@ -131,7 +134,26 @@ public final class SortedTable extends VersionedTable {
         return true;
     }
 
-    private void replaceChunk(int id, byte[] coveredKey, Function<Item, List<Item>> replacement) {
+    private int addChunk(byte[] bytes, int from, int to) {
+    int id = blocks.add(bytes, from, to - from);
+    updateEmptySinceCut(id, bytes, from, to);
+    return id;
+}
+
+private void updateEmptySinceCut(int id, byte[] bytes, int from, int to) {
+    long lastDeletionCut = 0;
+    entry.open(bytes, from, to);
+    while (entry.nextEntry()) {
+        if (entry.seekVersion(Long.MAX_VALUE)) {
+            lastDeletionCut = 0;
+            break;
+        }
+        lastDeletionCut = Math.max(lastDeletionCut, entry.versionCut);
+    }
+    emptyChunks.set(id, lastDeletionCut);
+}
+
+private void replaceChunk(int id, byte[] coveredKey, Function<Item, List<Item>> replacement) {
         Directory updated = directory.replace(coveredKey, replacement);
         directory = updated;
         blocks.remove(id);

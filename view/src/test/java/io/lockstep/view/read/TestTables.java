@@ -37,7 +37,7 @@ final class TestTables {
                 layout,
                 reclaimer,
                 storedBlocks::get,
-                IndexTables.createEmptyManifests(layout.lookups().size()),
+                IndexTables.createEmptyManifests(layout),
                 ViewModel.START_CUT);
     }
 

@@ -1,5 +1,9 @@
 package io.lockstep.view.read;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.math.Quantiles;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -36,10 +40,11 @@ final class ViewStorageBenchmark {
     private static final SqlType INT = SqlType.BIGINT;
     private static final int ORDERS_PER_CUSTOMER = 50;
     private static final int CHECKOUTS_PER_CUT = 50;
-    /** Two seconds at 25,000 checkouts a second. */
+    /** One second at 50,000 checkouts a second. */
     private static final int HISTORY_CUTS = 1000;
 
-    private static final int REQUEST_COUNT = 200_000;
+    private static final int REQUEST_COUNT = 40_000;
+private static final int ROUND_COUNT = 15;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final int customerCount;
@@ -86,19 +91,33 @@ final class ViewStorageBenchmark {
         applyCheckouts(customerCount * ORDERS_PER_CUSTOMER);
         for (Index index : List.of(history, dashboard)) {
             System.out.printf(
-                    "bytes per order: spine %.1f, with lookups and allocator %.1f%n",
+                    "bytes per order: spine %.1f, with lookups %.1f, with free regions %.1f%n",
                     index.replica.tables.getSpine().getBlocks().getResidentBytes() / (double) orderId,
-                    index.replica.arena.getReservedBytes() / (double) orderId);
+                    index.replica.arena.getAllocatedBytes() / (double) orderId, index.replica.arena.getReservedBytes() / (double) orderId);
         }
-        for (int round = 0; round < 3; round++) {
-            System.out.printf(
-                    "us: history %.2f, binary %.2f, dashboard %.2f, product %.2f, checkout %.2f%n",
-                    timeReads(history, false, this::drawCustomer),
-                    timeReads(history, true, this::drawCustomer),
-                    timeReads(dashboard, false, () -> getSeller(drawProduct())),
-                    timeReads(productPage, false, this::drawProduct),
-                    applyCheckouts(100_000));
+        Multimap<String, Double> micros = LinkedListMultimap.create();
+for (int round = 0; round < ROUND_COUNT; round++) {
+    micros.put("order history", timeReads(history, false, this::drawCustomer));
+    micros.put("order history, binary", timeReads(history, true, this::drawCustomer));
+    micros.put("seller dashboard", timeReads(dashboard, false, () -> getSeller(drawProduct())));
+    micros.put("product page", timeReads(productPage, false, this::drawProduct));
+    micros.put("checkout", applyCheckouts(REQUEST_COUNT));
+}
+repriceInEveryCut(0);
+for (int round = 0; round < ROUND_COUNT; round++) {
+    micros.put("page repriced in every cut", timeReads(productPage, false, () -> 0));
+}
+micros.asMap().forEach((name, values) -> System.out.printf("%s: median %.2f us (%.2f to %.2f)%n", name, Quantiles.median().compute(values), Collections.min(values), Collections.max(values)));
+}
+
+private void repriceInEveryCut(long product) {
+    for (long version = 1; version <= HISTORY_CUTS; version++) {
+        if (version > 1) {
+            productPage.addRow(-1, product, 1L, "Handmade ceramic storage basket", (version - 1) * 7919 % 20_000, version - 1);
         }
+        productPage.addRow(1, product, 1L, "Handmade ceramic storage basket", version * 7919 % 20_000, version);
+        productPage.applyCut(cut++);
+    }
     }
 
     private void addProducts() {
