@@ -139,8 +139,8 @@ final class ViewWriter {
 
     private void onTick() {
         history.onTick(cluster.latestCut().number(), loop.nowNanos());
-writers.forEach(ReplicaWriter::onTick);
-requestStep();
+        writers.forEach(ReplicaWriter::onTick);
+        requestStep();
         publishStatus();
         loop.schedule(CutHistory.TICK_NANOS, this::onTick);
     }

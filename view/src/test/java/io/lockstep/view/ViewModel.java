@@ -75,16 +75,29 @@ public final class ViewModel {
                 List.of(getColumn(items, 3)),
                 List.of(getColumn(products, 0)),
                 Expressions.TRUE);
-        Plan tagged = new Plan.Join(Plan.JoinKind.LEFT, priced, tags, List.of(getColumn(priced, 4)), List.of(getColumn(tags, 0)), Expressions.TRUE);
-Plan ratings = scanTable(4, SqlType.BIGINT, SqlType.BIGINT);
-Plan joined = new Plan.Join(Plan.JoinKind.LEFT, tagged, ratings, List.of(getColumn(tagged, 3)), List.of(getColumn(ratings, 0)), Expressions.TRUE);
+        Plan tagged = new Plan.Join(
+                Plan.JoinKind.LEFT,
+                priced,
+                tags,
+                List.of(getColumn(priced, 4)),
+                List.of(getColumn(tags, 0)),
+                Expressions.TRUE);
+        Plan ratings = scanTable(4, SqlType.BIGINT, SqlType.BIGINT);
+        Plan joined = new Plan.Join(
+                Plan.JoinKind.LEFT,
+                tagged,
+                ratings,
+                List.of(getColumn(tagged, 3)),
+                List.of(getColumn(ratings, 0)),
+                Expressions.TRUE);
         return new Plan.Project(
                 joined,
                 List.of(
                         getColumn(joined, 1),
                         getColumn(joined, 2),
                         getColumn(joined, 4),
-                        getColumn(joined, 6), getColumn(joined, 11),
+                        getColumn(joined, 6),
+                        getColumn(joined, 11),
                         new Expression.Coalesce(
                                 List.of(getColumn(joined, 9), new Expression.Literal(-1L, SqlType.BIGINT)),
                                 SqlType.BIGINT),

@@ -81,10 +81,10 @@ final class RowBatch {
     void joinLookups(ReadProgram program, IndexTables tables, long cut) {
         for (ReadProgram.Join join : program.joins) {
             LookupTable table = tables.getLookup(join.lookupIndex());
-if (!join.reusesKeys()) {
-    addLookupKeys(join.keyFields());
-    lookups.prefetch(table);
-}
+            if (!join.reusesKeys()) {
+                addLookupKeys(join.keyFields());
+                lookups.prefetch(table);
+            }
             findLookupRows(join, table, cut);
         }
     }
@@ -123,7 +123,9 @@ if (!join.reusesKeys()) {
         for (int row = 0; row < size; row++) {
             if (lookupKeyIndexes[row] != keyIndex) {
                 keyIndex = lookupKeyIndexes[row];
-                address = keyIndex == NULL_KEY ? BlockAccess.NULL_ROW_ADDRESS : lookups.find(table, join.lookupIndex(), keyIndex, cut);
+                address = keyIndex == NULL_KEY
+                        ? BlockAccess.NULL_ROW_ADDRESS
+                        : lookups.find(table, join.lookupIndex(), keyIndex, cut);
             }
             rowAddresses[base + row] = address;
             if (address == BlockAccess.NULL_ROW_ADDRESS && join.isInner()) {

@@ -1,12 +1,11 @@
 package io.lockstep.view.read;
 
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import com.google.common.base.Throwables;
-
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.memory.Arena;
@@ -83,12 +82,12 @@ final class RowWriter {
         }
         scratch.reset();
         try {
-    RowCodec.writeValue(scratch, computation.evaluator().evaluate(combinedRow, EvaluationContext.EMPTY));
-} catch (RuntimeException failure) {
-    // Any other exception would count as corruption, and one query would discard every replica in turn.
-    Throwables.throwIfInstanceOf(failure, SqlException.class);
-    throw new SqlException(SqlState.INTERNAL_ERROR, "cannot compute a view column: " + failure);
-}
+            RowCodec.writeValue(scratch, computation.evaluator().evaluate(combinedRow, EvaluationContext.EMPTY));
+        } catch (RuntimeException failure) {
+            // Any other exception would count as corruption, and one query would discard every replica in turn.
+            Throwables.throwIfInstanceOf(failure, SqlException.class);
+            throw new SqlException(SqlState.INTERNAL_ERROR, "cannot compute a view column: " + failure);
+        }
         return scratch.array();
     }
 }

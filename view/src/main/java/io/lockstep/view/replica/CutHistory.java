@@ -1,13 +1,11 @@
 package io.lockstep.view.replica;
 
-import java.util.ArrayDeque;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.view.table.IndexTables;
-import io.lockstep.view.table.Retention;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,11 +14,14 @@ import java.util.Map;
 public final class CutHistory {
     public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
     private static final int HISTORY_TICKS = 10;
+    private static final int MAX_STALL_TICKS = 10;
+    /** Forwarding costs more than reading, so a replica that is merely overloaded keeps its reads for longer. */
+    private static final int MAX_LAG_TICKS = 50;
 
     private record Lease(ViewMessage.PinCuts pins, long renewedNanos) {}
 
     /** The latest cut at each of the recent ticks, newest first. */
-    private final long[] recentCuts = new long[HISTORY_TICKS + 1];
+    private final long[] recentCuts = new long[MAX_LAG_TICKS + 1];
 
     private final Map<Address, Lease> leases = new LinkedHashMap<>();
     private long[] pinnedCuts = {};
@@ -30,7 +31,7 @@ public final class CutHistory {
     }
 
     public void onTick(long latestCut, long nowNanos) {
-        System.arraycopy(recentCuts, 0, recentCuts, 1, HISTORY_TICKS);
+        System.arraycopy(recentCuts, 0, recentCuts, 1, MAX_LAG_TICKS);
         recentCuts[0] = latestCut;
         if (leases.values().removeIf(lease -> nowNanos - lease.renewedNanos() > ViewMessage.PinCuts.LEASE_NANOS)) {
             collectPinnedCuts();
@@ -52,25 +53,31 @@ public final class CutHistory {
         return cut >= recentCuts[1];
     }
 
-    boolean isLagging(long cut) {
-        return cut < recentCuts[HISTORY_TICKS];
+    boolean isLagging(long cut, int ticksWithoutProgress) {
+        return cut < recentCuts[ticksWithoutProgress >= MAX_STALL_TICKS ? MAX_STALL_TICKS : MAX_LAG_TICKS];
     }
 
     /**
- * Returns the task that, on each tick, lets {@code tables} discard the cuts that are neither recent nor pinned. A cut is
- * recent for a fixed time after it was last the newest readable one, so that a reader can pin it even if the replica lags.
- */
-Runnable createRetentionTask(IndexTables tables) {
-    ArrayDeque<Long> readableCuts = new ArrayDeque<>();
-    return () -> {
-        readableCuts.add(Math.min(tables.getPublishedCut(), recentCuts[0]));
-        long horizon = readableCuts.size() > HISTORY_TICKS ? readableCuts.remove() : 0;
-        if (tables.getAvailability() == IndexTables.Availability.CATCHING_UP) {
-            horizon = Math.min(tables.getPublishedCut(), recentCuts[HISTORY_TICKS]);
-        }
-        tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts)); }; }
+     * Returns the task that, on each tick, lets {@code tables} discard the cuts that are neither recent nor pinned. A cut is
+     * recent for a fixed time after it was last the newest readable one, so that a reader can pin it even if the replica lags.
+     */
+    Runnable createRetentionTask(IndexTables tables) {
+        ArrayDeque<Long> readableCuts = new ArrayDeque<>();
+        return () -> {
+            readableCuts.add(Math.min(tables.getPublishedCut(), recentCuts[0]));
+            long horizon = readableCuts.size() > HISTORY_TICKS ? readableCuts.remove() : 0;
+            if (tables.getAvailability() == IndexTables.Availability.CATCHING_UP) {
+                horizon = Math.min(tables.getPublishedCut(), recentCuts[HISTORY_TICKS]);
+            }
+            tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts));
+        };
+    }
 
-private void collectPinnedCuts() {
- pinnedCuts = leases.values().stream().flatMapToLong(lease -> Arrays.stream(lease.pins().cuts())).distinct().sorted().toArray();
-}
+    private void collectPinnedCuts() {
+        pinnedCuts = leases.values().stream()
+                .flatMapToLong(lease -> Arrays.stream(lease.pins().cuts()))
+                .distinct()
+                .sorted()
+                .toArray();
+    }
 }

@@ -49,8 +49,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final CheckpointStore store;
     private final FrameLog log;
     private final IndexTables tables;
-    private final FrameApplier applier;
-private final Runnable retentionTask;
+
+    private final Runnable retentionTask;
     private final Checkpointer checkpointer;
     private final ArrayDeque<Frame> replayedFrames = new ArrayDeque<>();
     private final BlockSweep preloadSweep = new BlockSweep(0);
@@ -58,9 +58,14 @@ private final Runnable retentionTask;
     /** The replica answers no read until it has reached this cut. */
     private long catchUpCut = Long.MAX_VALUE;
 
+    /** The next frame. The tables reflect all earlier frames unless {@link #hasPendingChanges}. */
+    private StreamPosition nextPosition;
+
+    private boolean hasPendingChanges;
     private boolean isReading;
     private boolean isPreloading;
-private boolean isVacuumDue;
+    private boolean isVacuumDue;
+    private int ticksWithoutProgress;
 
     ReplicaWriter(
             ReplicaContext context,
@@ -76,9 +81,9 @@ private boolean isVacuumDue;
         streamId = StreamId.ofViewPartition(key.dataflowId(), key.partition(), definition.projectorPartitions());
         store = new CheckpointStore(context.store(), key);
         log = new FrameLog(context.runtime().disk(), key);
-        applier = new FrameApplier(tables, checkpoint.position());
+        nextPosition = checkpoint.position();
         retentionTask = context.history().createRetentionTask(tables);
-checkpointer = new Checkpointer(
+        checkpointer = new Checkpointer(
                 context.loop(),
                 context.memory().getReclaimer().getArena(),
                 store,
@@ -94,12 +99,13 @@ checkpointer = new Checkpointer(
     }
 
     /** Follows each {@link CutHistory#onTick}. */
-public void onTick() {
-    retentionTask.run();
-    isVacuumDue = true;
-}
+    public void onTick() {
+        retentionTask.run();
+        ticksWithoutProgress++;
+        isVacuumDue = true;
+    }
 
-Checkpointer getCheckpointer() {
+    Checkpointer getCheckpointer() {
         return checkpointer;
     }
 
@@ -120,10 +126,8 @@ Checkpointer getCheckpointer() {
     boolean step(boolean acceptsFrames) {
         boolean hasMore = false;
         if (!isReading) {
-            applier.retryDeferred();
-            publishIfComplete();
-            hasMore = acceptsFrames && tables.getMissingBlocks().isEmpty() && applySlice();
-            publishIfComplete();
+            hasMore = acceptsFrames && !hasPendingChanges && addFrames();
+            applyAndPublish();
             hasMore |= isVacuumDue && vacuumSlice();
             startReading();
         }
@@ -159,14 +163,22 @@ Checkpointer getCheckpointer() {
         owner.onPositionNotRetained();
     }
 
-    private boolean applySlice() {
+    /** Queues one slice of frames, and returns whether more may be available. */
+    private boolean addFrames() {
         for (int sliceBytes = 0; sliceBytes < SLICE_BYTES; ) {
             Frame frame =
                     checkpointer.isFull() ? null : subscription == null ? replayedFrames.poll() : subscription.poll();
             if (frame == null) {
                 return false;
             }
-            applier.applyFrame(frame);
+            checkState(
+                    frame.continuesFrom(nextPosition),
+                    "frame (%s, %s) does not continue from %s",
+                    frame.cut(),
+                    frame.part(),
+                    nextPosition);
+            nextPosition = frame.nextPosition();
+            tables.addFrame(frame);
             checkpointer.addFrame(frame);
             sliceBytes += frame.sizeBytes();
         }
@@ -174,34 +186,36 @@ Checkpointer getCheckpointer() {
     }
 
     private boolean vacuumSlice() {
-    boolean hasMore = false;
-    for (VersionedTable table : tables.listTables()) {
-        hasMore |= table.vacuum(VACUUM_SLICE_BLOCKS);
+        boolean hasMore = false;
+        for (VersionedTable table : tables.listTables()) {
+            hasMore |= table.vacuum(VACUUM_SLICE_BLOCKS);
+        }
+        isVacuumDue = hasMore || !tables.getMissingBlocks().isEmpty();
+        return hasMore;
     }
-    isVacuumDue = hasMore || !tables.getMissingBlocks().isEmpty();
-    return hasMore;
-}
 
-private void publishIfComplete() {
-        long completeCut = applier.getPosition().cut() - 1;
-        if (applier.isComplete()
+    private void applyAndPublish() {
+        hasPendingChanges = !tables.applyPendingChanges();
+        long completeCut = nextPosition.cut() - 1;
+        if (!hasPendingChanges
                 && completeCut >= definition.startCut().number()
                 && completeCut > tables.getPublishedCut()) {
             tables.publish(completeCut);
+            ticksWithoutProgress = 0;
         }
-        
+
         writeIfDue();
     }
 
     private void writeIfDue() {
-        if (applier.isComplete()) {
-            checkpointer.writeIfDue(applier.getPosition());
+        if (!hasPendingChanges) {
+            checkpointer.writeIfDue(nextPosition);
         }
     }
 
     private void updateAvailability() {
         if (tables.getPublishedCut() >= catchUpCut) {
-            boolean isLagging = context.history().isLagging(tables.getPublishedCut())
+            boolean isLagging = context.history().isLagging(tables.getPublishedCut(), ticksWithoutProgress)
                     || !context.cluster().isConnected();
             tables.setAvailability(isLagging ? Availability.LAGGING : Availability.CURRENT);
         }
@@ -215,10 +229,10 @@ private void publishIfComplete() {
             runRead(() -> store.loadBlocks(blocks), () -> isReading = false, loaded -> {
                 installBlocks(blocks, loaded);
                 // Applying at once guarantees progress, because nothing is evicted in between.
-                applier.retryDeferred();
+                applyAndPublish();
             });
         } else if (subscription == null && replayedFrames.isEmpty()) {
-            StreamPosition position = applier.getPosition();
+            StreamPosition position = nextPosition;
             isReading = true;
             runRead(() -> log.readNext(position), () -> isReading = false, frames -> {
                 if (!replayedFrames.addAll(frames)) {

@@ -226,20 +226,17 @@ public final class ViewReplica implements ReplicaWriter.Owner {
 
     private void recover() {
         long startCut = definition.startCut().number();
-        runBlocking(
-                () -> store.recover(
-                        Checkpoint.createEmpty(startCut, layout)),
-                checkpoint -> {
-                    var tables = new IndexTables(
-                            layout,
-                            context.memory().getReclaimer(),
-                            store,
-                            checkpoint.tables(),
-                            Math.max(startCut, checkpoint.position().cut() - 1));
-                    writer = new ReplicaWriter(context, definition, key, tables, checkpoint, this);
-                    failure = null;
-                    enter(State.RUN);
-                });
+        runBlocking(() -> store.recover(Checkpoint.createEmpty(startCut, layout)), checkpoint -> {
+            var tables = new IndexTables(
+                    layout,
+                    context.memory().getReclaimer(),
+                    store,
+                    checkpoint.tables(),
+                    Math.max(startCut, checkpoint.position().cut() - 1));
+            writer = new ReplicaWriter(context, definition, key, tables, checkpoint, this);
+            failure = null;
+            enter(State.RUN);
+        });
     }
 
     private void copySibling() {

@@ -34,8 +34,15 @@ final class BlockBuilder {
         return vacuumCut;
     }
 
-    void copyEntries(byte[] source, int from, int to) {
-        block.writeBytes(source, from, to - from);
+    /** Appends the retained versions of {@code entry}, or returns false if there are none. */
+    boolean addPrunedEntry(EntryCursor entry, Retention retention) {
+        entry.nextVersion();
+        if (entry.position == entry.entryEnd) {
+            block.writeBytes(entry.bytes, entry.entryStart, entry.entryEnd - entry.entryStart);
+            return true;
+        }
+        addRetainedVersions(entry, Long.MAX_VALUE, retention);
+        return finishEntry(entry.bytes, entry.keyStart, entry.keyEnd, 0);
     }
 
     void addVersion(long cut, byte[] value, int offset, int length) {
@@ -54,7 +61,7 @@ final class BlockBuilder {
     }
 
     /** Adds the versions of {@code entry} that a retained cut below {@code supersededAtCut} needs. */
-    void addRetainedVersions(EntryCursor entry, long supersededAtCut, Retention retention) {
+    private void addRetainedVersions(EntryCursor entry, long supersededAtCut, Retention retention) {
         long endCut = supersededAtCut;
         entry.position = entry.keyEnd;
         while (entry.nextVersion()) {
@@ -67,29 +74,31 @@ final class BlockBuilder {
         }
     }
 
-    /** Adds at least the retained versions of {@code entry}, after an update at {@code cut}. */
-    void addHistory(EntryCursor entry, long cut, Retention retention) {
+    /**
+     * Adds the retained versions of {@code entry} after an update at {@code cut}, or returns how many bytes at the end of
+     * {@code entry} the caller must keep as they are instead.
+     */
+    int addHistory(EntryCursor entry, long cut, Retention retention) {
         entry.position = entry.keyEnd;
         entry.nextVersion();
         boolean isLong = entry.entryEnd - entry.position > LONG_HISTORY_BYTES;
         if (isLong && ++longHistoryCount % LONG_HISTORY_PRUNE_INTERVAL != 0) {
-            int start = entry.versionCut == cut ? entry.position : entry.keyEnd;
-            versions.writeBytes(entry.bytes, start, entry.entryEnd - start);
-            significantBytes = versions.size();
-        } else {
-            addRetainedVersions(entry, cut, retention);
+            return entry.entryEnd - (entry.versionCut == cut ? entry.position : entry.keyEnd);
         }
+        addRetainedVersions(entry, cut, retention);
+        return 0;
     }
 
-    /** Appends the added versions under a key. Returns false, and appends nothing, if none has a value. */
-    boolean finishEntry(byte[] key, int from, int to) {
-        boolean hasValue = significantBytes > 0;
+    /** Appends the added versions under a key, to be followed by {@code keptBytes} of history. Returns false, and appends nothing, if none has a value. */
+    boolean finishEntry(byte[] key, int from, int to, int keptBytes) {
+        int addedBytes = keptBytes > 0 ? versions.size() : significantBytes;
+        boolean hasValue = addedBytes > 0;
         if (hasValue) {
             block.writeVarInt(to - from);
-            block.writeVarInt(significantBytes);
+            block.writeVarInt(addedBytes + keptBytes);
             block.writeBytes(key, from, to - from);
-            block.writeBytes(versions.array(), 0, significantBytes);
-            if (isNewestDeleted || significantBytes - newestVersionBytes > LONG_HISTORY_BYTES) {
+            block.writeBytes(versions.array(), 0, addedBytes);
+            if (isNewestDeleted || addedBytes + keptBytes - newestVersionBytes > LONG_HISTORY_BYTES) {
                 vacuumCut = Math.max(vacuumCut, newestCut);
             }
         }

@@ -29,6 +29,7 @@ public final class BlockTable {
     private final EpochReclaimer reclaimer;
     private final Arena arena;
     private final IntArrayList freeIds = new IntArrayList();
+    private final BitSet removedIds = new BitSet();
     private final BitSet dirtyIds = new BitSet();
     private final BitSet capturedIds = new BitSet();
     private final LongArrayList replacedCapturedAddresses = new LongArrayList();
@@ -111,6 +112,7 @@ public final class BlockTable {
     void remove(int id) {
         retire(id, slots[id]);
         dirtyIds.clear(id);
+        removedIds.set(id);
         setDiskId(id, 0);
         reclaimer.runAfterReaders(() -> {
             slots[id] = 0;
@@ -184,7 +186,7 @@ public final class BlockTable {
     }
 
     boolean contains(int id) {
-        return diskIds[id] != 0 || dirtyIds.get(id);
+        return !removedIds.get(id);
     }
 
     private boolean isEvictable(int id) {
@@ -214,6 +216,7 @@ public final class BlockTable {
 
     private int allocateId() {
         if (!freeIds.isEmpty()) {
+            removedIds.clear(freeIds.topInt());
             return freeIds.popInt();
         }
         if (idLimit == diskIds.length) {

@@ -1,9 +1,9 @@
 package io.lockstep.view.table;
 
-import java.util.BitSet;
 import com.google.common.primitives.Longs;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.BitSet;
 
 /**
  * Marks the chunks whose rows are all deleted. A row that changes in every cut leaves a long run of them until its
@@ -14,6 +14,7 @@ final class EmptyChunks {
 
     /** Saves the writer a cache miss in {@link #emptySinceCuts} for an ordinary chunk. */
     private final BitSet markedIds = new BitSet();
+
     private volatile long[] emptySinceCuts = {};
 
     /** Records that chunk {@code id} has no row from {@code cut} on. Zero removes the mark. */

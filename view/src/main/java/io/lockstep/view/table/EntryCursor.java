@@ -72,9 +72,9 @@ final class EntryCursor {
     }
 
     /** Finds a left-aligned key of at most eight bytes followed by {@code suffix}. No such key is a prefix of another. */
-boolean seekPacked(long key, byte suffix) {
-while (nextEntry()) {
-if (Keys.getPrefix(bytes, keyStart, keyEnd - 1) == key && bytes[keyEnd - 1] == suffix) {
+    boolean seekPacked(long key, byte suffix) {
+        while (nextEntry()) {
+            if (Keys.getPrefix(bytes, keyStart, keyEnd - 1) == key && bytes[keyEnd - 1] == suffix) {
                 return true;
             }
         }

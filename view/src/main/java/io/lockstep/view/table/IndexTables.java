@@ -1,22 +1,21 @@
 package io.lockstep.view.table;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.Map;
-
-import com.google.common.collect.ImmutableList;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.view.memory.EpochReclaimer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The tables of one replica, and the state that its writer publishes to readers. */
 public final class IndexTables {
@@ -56,28 +55,33 @@ public final class IndexTables {
         rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1));
         partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2));
         List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
-lookups = new LookupTable[layout.lookups().size()];
-for (List<Integer> group : groupLookups(layout)) {
-    var table = new LookupTable(reclaimer, missingBlocks, manifests.get(restored.size()));
-    restored.add(table);
-    for (int index : group) {
-        lookups[index] = table;
-    }
-}
-tables = List.copyOf(restored);
+        lookups = new LookupTable[layout.lookups().size()];
+        for (List<Integer> group : groupLookups(layout)) {
+            var table = new LookupTable(reclaimer, missingBlocks, manifests.get(restored.size()));
+            restored.add(table);
+            for (int index : group) {
+                lookups[index] = table;
+            }
+        }
+        tables = List.copyOf(restored);
         retention = Retention.from(oldestCut);
         setRetention(retention);
     }
 
     public static List<TableManifest> createEmptyManifests(IndexLayout layout) {
-    return Collections.nCopies(FIRST_LOOKUP_INDEX + groupLookups(layout).size(), TableManifest.createEmpty());
-}
+        return Collections.nCopies(FIRST_LOOKUP_INDEX + groupLookups(layout).size(), TableManifest.createEmpty());
+    }
 
-/** Groups the lookups that share a table: they have the same reference columns, and one byte distinguishes their channels. */
-private static Collection<List<Integer>> groupLookups(IndexLayout layout) {
-    return IntStream.range(0, layout.lookups().size()).boxed()
-        .collect(Collectors.groupingBy(index -> Map.entry(layout.lookups().get(index).referenceColumns(), index >> Byte.SIZE), LinkedHashMap::new, Collectors.toList())).values();
-}
+    /** Groups the lookups that share a table: they have the same reference columns, and one byte distinguishes their channels. */
+    private static Collection<List<Integer>> groupLookups(IndexLayout layout) {
+        return IntStream.range(0, layout.lookups().size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> Map.entry(layout.lookups().get(index).referenceColumns(), index >> Byte.SIZE),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
+    }
 
     public IndexLayout getLayout() {
         return layout;
@@ -133,20 +137,29 @@ private static Collection<List<Integer>> groupLookups(IndexLayout layout) {
         return missingBlocks;
     }
 
-    /** See {@link VersionedTable#apply}. */
-    public boolean apply(ChangeReader change, long cut) {
-        return switch (change.channel()) {
-            case ChangeFormat.SPINE_CHANNEL -> spine.apply(change, cut);
-            case ChangeFormat.ERROR_CHANNEL ->
-                (change.keyLength() == 0 ? partitionErrors : rangeErrors).apply(change, cut);
-            default -> lookups[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL].apply(change, cut);
-        };
+    /** Queues the changes of {@code frame} for {@link #applyPendingChanges}. */
+    public void addFrame(Frame frame) {
+        ChangeReader change = new ChangeReader(frame.payload());
+        while (change.next()) {
+            VersionedTable table = switch (change.channel()) {
+                case ChangeFormat.SPINE_CHANNEL -> spine;
+                case ChangeFormat.ERROR_CHANNEL -> change.keyLength() == 0 ? partitionErrors : rangeErrors;
+                default -> lookups[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL];
+            };
+            table.addPendingChange(change, frame.cut());
+        }
     }
 
-    public void growLookups() {
-        for (LookupTable lookup : lookups) {
-            lookup.grow();
+    /** Applies the queued changes. Returns false if some must wait for {@link #getMissingBlocks}. */
+    public boolean applyPendingChanges() {
+        boolean isComplete = true;
+        for (VersionedTable table : tables) {
+            isComplete &= table.applyPendingChanges();
+            if (table instanceof LookupTable lookup) {
+                lookup.grow();
+            }
         }
+        return isComplete;
     }
 
     /** Makes {@code cut} readable. All its changes have been applied. */

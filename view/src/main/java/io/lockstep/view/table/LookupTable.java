@@ -5,15 +5,17 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.EpochReclaimer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
 /** Maps a join key to the rows of all the lookups that use it, so that they share their cache misses. An entry's key is the join key and one byte for the lookup's channel. The table uses linear hashing: block ids are bucket numbers, and buckets split one by one. */
 public final class LookupTable extends VersionedTable {
     private static final int ENTRIES_PER_BUCKET = 3;
+    static final int PREFETCH_BYTES = 128;
 
-    private final ByteWriter key = new ByteWriter();
-private volatile int bucketCount;
+    private volatile int bucketCount;
 
     public LookupTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest) {
         super(reclaimer, missingBlocks, manifest.entryCount());
@@ -38,22 +40,35 @@ private volatile int bucketCount;
     }
 
     @Override
-    public boolean apply(ChangeReader change, long cut) {
-        byte[] payload = change.payload();
-        int from = change.keyOffset();
-        int to = from + change.keyLength();
-        if (!openBlock(findBucket(Keys.hash(payload, from, to)))) {
+    Change createChange(ChangeReader change, long cut) {
+        byte[] entryKey =
+                Arrays.copyOfRange(change.payload(), change.keyOffset(), change.keyOffset() + change.keyLength() + 1);
+        entryKey[change.keyLength()] = (byte) change.channel();
+        return new Change(cut, entryKey, change.keyLength(), change.copyValue(), change.weight());
+    }
+
+    @Override
+    int[] locateBlocks(List<Change> changes) {
+        int[] ids = new int[changes.size()];
+        for (int i = 0; i < ids.length; i++) {
+            ids[i] = findBucketOf(changes.get(i));
+        }
+        prefetchBlocks(ids, PREFETCH_BYTES);
+        return ids;
+    }
+
+    private int findBucketOf(Change change) {
+        return findBucket(Keys.hash(change.entryKey(), 0, change.keyLength()));
+    }
+
+    @Override
+    boolean apply(Change change, int locatedId) {
+        if (!startEdit(findBucketOf(change))) {
             return false;
         }
-        key.reset();
-key.writeBytes(payload, from, to - from);
-key.writeByte(change.channel());
-seekNewestValue(key.array(), 0, key.size());
-writeVersion(key.array(), 0, key.size(),
-                cut,
-                payload,
-                change.valueOffset(),
-                change.weight() > 0 ? change.valueLength() : EntryCursor.DELETED);
+        seekNewestValue(change.entryKey());
+        writeVersion(change, change.value(), change.weight() > 0 ? change.value().length : EntryCursor.DELETED);
+        finishEdit();
         int count = bucketCount;
         if (entryCount / ENTRIES_PER_BUCKET > count && openBlock(getSplitSource(count))) {
             splitBucket(getSplitSource(count), count);
@@ -75,9 +90,11 @@ writeVersion(key.array(), 0, key.size(),
         }
     }
 
-    private static int hashJoinKey(EntryCursor entry) { return Keys.hash(entry.bytes, entry.keyStart, entry.keyEnd - 1); }
+    private static int hashJoinKey(EntryCursor entry) {
+        return Keys.hash(entry.bytes, entry.keyStart, entry.keyEnd - 1);
+    }
 
-private static int getSplitSource(int newBucket) {
+    private static int getSplitSource(int newBucket) {
         return newBucket - Integer.highestOneBit(newBucket);
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over a key range of a {@link SortedTable} in either direction. Reusable, and used by one reader. */
 public final class RowCursor {
     private static final int MAX_DEPTH = 12;
-private static final int NO_CHUNK = -1;
+    private static final int NO_CHUNK = -1;
 
     private final BlockAccess access;
     private final EntryCursor entry = new EntryCursor();
@@ -18,8 +18,9 @@ private static final int NO_CHUNK = -1;
     private final IntArrayList remainingOffsets = new IntArrayList();
 
     private @Nullable SortedTable table;
-/** Only a scan that has met a deleted row pays for consulting {@link EmptyChunks}. */
-private long skippedRowCut;
+    /** Only a scan that has met a deleted row pays for consulting {@link EmptyChunks}. */
+    private long skippedRowCut;
+
     private byte[] from = {};
     private byte @Nullable [] to;
     private boolean isReverse;
@@ -33,8 +34,8 @@ private long skippedRowCut;
 
     /** Positions the cursor before the first entry of {@code [lowerBound, upperBound)} in the given direction. */
     public void open(SortedTable source, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse) {
-table = source;
-skippedRowCut = 0;
+        table = source;
+        skippedRowCut = 0;
         from = lowerBound;
         to = upperBound;
         isReverse = reverse;
@@ -61,7 +62,7 @@ skippedRowCut = 0;
     /** Returns the multiplicity of the current row at {@code cut}. If it is positive, {@link #getRowStart} is valid. */
     public long readWeight(long cut) {
         if (!entry.seekVersion(cut)) {
-skippedRowCut = cut;
+            skippedRowCut = cut;
             return 0;
         }
         entry.position = entry.valueStart;
@@ -108,32 +109,32 @@ skippedRowCut = cut;
     }
 
     private boolean openAdjacentChunk() {
-    for (int id = moveToAdjacentChunk(); id != NO_CHUNK && !access.hasMissed(); id = moveToAdjacentChunk()) {
-        if (skippedRowCut == 0 || !requireNonNull(table).emptyChunks.isEmptyAt(id, skippedRowCut)) {
-            openChunk(id);
-            return true;
+        for (int id = moveToAdjacentChunk(); id != NO_CHUNK && !access.hasMissed(); id = moveToAdjacentChunk()) {
+            if (skippedRowCut == 0 || !requireNonNull(table).emptyChunks.isEmptyAt(id, skippedRowCut)) {
+                openChunk(id);
+                return true;
+            }
         }
+        return false;
     }
-    return false;
-}
 
-private int moveToAdjacentChunk() {
-    for (int depth = leafDepth; depth >= 0; depth--) {
-        int index = pathIndexes[depth] + (isReverse ? -1 : 1);
-        Directory node = pathNodes[depth];
-        if (index >= 0 && index < node.size()) {
-            pathIndexes[depth] = index;
-            return node.isLeaf() ? node.getBlockId(index) : descend(node.getChild(index), depth + 1, null);
+    private int moveToAdjacentChunk() {
+        for (int depth = leafDepth; depth >= 0; depth--) {
+            int index = pathIndexes[depth] + (isReverse ? -1 : 1);
+            Directory node = pathNodes[depth];
+            if (index >= 0 && index < node.size()) {
+                pathIndexes[depth] = index;
+                return node.isLeaf() ? node.getBlockId(index) : descend(node.getChild(index), depth + 1, null);
+            }
         }
+        return NO_CHUNK;
     }
-    return NO_CHUNK;
-}
 
-/** Moves to the chunk of {@code key} under {@code root}, or without a key to the first one in scan direction. */
-private int descend(Directory root, int rootDepth, byte @Nullable [] key) {
+    /** Moves to the chunk of {@code key} under {@code root}, or without a key to the first one in scan direction. */
+    private int descend(Directory root, int rootDepth, byte @Nullable [] key) {
         Directory node = root;
         for (leafDepth = rootDepth; ; leafDepth++) {
-            int index = key != null ? node.findFloor(key, key.length) : isReverse ? node.size() - 1 : 0;
+            int index = key != null ? node.findFloor(key) : isReverse ? node.size() - 1 : 0;
             pathNodes[leafDepth] = node;
             pathIndexes[leafDepth] = index;
             if (node.isLeaf()) {
@@ -145,8 +146,8 @@ private int descend(Directory root, int rootDepth, byte @Nullable [] key) {
 
     private void openChunk(int id) {
         BlockTable blocks = requireNonNull(table).blocks;
-access.prefetch(blocks.getSlot(id), SortedTable.MAX_CHUNK_BYTES * 3 / 4);
-arrayAddress = access.open(blocks, id, entry) - entry.blockStart;
+        access.prefetch(blocks.getSlot(id), SortedTable.TYPICAL_CHUNK_BYTES);
+        arrayAddress = access.open(blocks, id, entry) - entry.blockStart;
         if (isReverse) {
             remainingOffsets.clear();
             while (entry.nextEntry() && isBelowUpperBound()) {

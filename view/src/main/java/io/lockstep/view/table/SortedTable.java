@@ -22,10 +22,12 @@ public final class SortedTable extends VersionedTable {
     /** A write copies one chunk and a read scans about half of one; see journal/view-layout.md. */
     static final int MAX_CHUNK_BYTES = 2048;
 
-    private final ByteWriter key = new ByteWriter();
+    static final int TYPICAL_CHUNK_BYTES = MAX_CHUNK_BYTES * 3 / 4;
+    private static final byte[] EMPTY = {};
+
     private final ByteWriter value = new ByteWriter();
     final EmptyChunks emptyChunks = new EmptyChunks();
-private volatile Directory directory;
+    private volatile Directory directory;
 
     public SortedTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest) {
         super(reclaimer, missingBlocks, manifest.entryCount());
@@ -45,26 +47,44 @@ private volatile Directory directory;
     }
 
     @Override
-    public boolean apply(ChangeReader change, long cut) {
-        key.reset();
-        key.writeBytes(change.payload(), change.keyOffset(), change.keyLength());
-        key.writeBytes(change.payload(), change.valueOffset(), change.valueLength());
-        int id = directory.findBlockId(key.array(), key.size());
-        access.prefetch(blocks.getSlot(id), MAX_CHUNK_BYTES / 2);
-        if (!openBlock(id)) {
+    Change createChange(ChangeReader change, long cut) {
+        byte[] entryKey = new byte[change.keyLength() + change.valueLength()];
+        System.arraycopy(change.payload(), change.keyOffset(), entryKey, 0, change.keyLength());
+        System.arraycopy(change.payload(), change.valueOffset(), entryKey, change.keyLength(), change.valueLength());
+        return new Change(cut, entryKey, change.keyLength(), EMPTY, change.weight());
+    }
+
+    @Override
+    int[] locateBlocks(List<Change> changes) {
+        byte[][] keys = new byte[changes.size()][];
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = changes.get(i).entryKey();
+        }
+        int[] ids = directory.findBlockIds(keys);
+        prefetchBlocks(ids, TYPICAL_CHUNK_BYTES);
+        return ids;
+    }
+
+    @Override
+    boolean apply(Change change, int locatedId) {
+        // The range of an id never shrinks, and a removed id is not reused while changes are being applied.
+        if (!startEdit(blocks.contains(locatedId) ? locatedId : directory.findBlockIds(change.entryKey())[0])) {
             return false;
         }
         long weight = change.weight();
-        if (seekNewestValue(key.array(), 0, key.size())) {
+        if (seekNewestValue(change.entryKey())) {
             entry.position = entry.valueStart;
             weight += entry.readVarLong();
         }
-        checkState(weight >= 0, "a change of weight %s at cut %s leaves weight %s", change.weight(), cut, weight);
+        checkState(
+                weight >= 0, "a change of weight %s at cut %s leaves weight %s", change.weight(), change.cut(), weight);
         value.reset();
         value.writeVarLong(weight);
         value.writeVarInt(change.keyLength());
-        writeVersion(
-                key.array(), 0, key.size(), cut, value.array(), 0, weight == 0 ? EntryCursor.DELETED : value.size());
+        writeVersion(change, value.array(), weight == 0 ? EntryCursor.DELETED : value.size());
+        if (getEditedSize() > MAX_CHUNK_BYTES) {
+            finishEdit();
+        }
         return true;
     }
 
@@ -90,14 +110,13 @@ private volatile Directory directory;
                 : content.size() > MAX_CHUNK_BYTES && trySplitChunk(id, content);
         if (!isRestructured) {
             blocks.replace(id, content.array(), 0, content.size());
-updateEmptySinceCut(id, content.array(), 0, content.size());
+            updateEmptySinceCut(id, content.array(), 0, content.size());
         }
     }
 
     private boolean tryRemoveChunk(int id) {
-        entry.moveBefore(entry.blockStart);
-        boolean isFirstChunk = id == directory.findBlockId(key.array(), 0);
-        if (isFirstChunk || !entry.nextEntry()) {
+        boolean isFirstChunk = id == directory.findBlockIds(EMPTY)[0];
+        if (isFirstChunk || !openBlock(id) || !entry.nextEntry()) {
             return false;
         }
         replaceChunk(id, Arrays.copyOfRange(entry.bytes, entry.keyStart, entry.keyEnd), _ -> List.of());
@@ -123,8 +142,8 @@ updateEmptySinceCut(id, content.array(), 0, content.size());
                 Arrays.mismatch(bytes, previousKeyStart, previousKeyEnd, bytes, entry.keyStart, entry.keyEnd);
         byte[] separator = Arrays.copyOfRange(bytes, entry.keyStart, entry.keyStart + commonLength + 1);
         int splitOffset = entry.entryStart;
-int leftId = addChunk(bytes, 0, splitOffset);
-int rightId = addChunk(bytes, splitOffset, content.size());
+        int leftId = addChunk(bytes, 0, splitOffset);
+        int rightId = addChunk(bytes, splitOffset, content.size());
         inheritVacuum(id, leftId);
         inheritVacuum(id, rightId);
         replaceChunk(
@@ -135,25 +154,25 @@ int rightId = addChunk(bytes, splitOffset, content.size());
     }
 
     private int addChunk(byte[] bytes, int from, int to) {
-    int id = blocks.add(bytes, from, to - from);
-    updateEmptySinceCut(id, bytes, from, to);
-    return id;
-}
-
-private void updateEmptySinceCut(int id, byte[] bytes, int from, int to) {
-    long lastDeletionCut = 0;
-    entry.open(bytes, from, to);
-    while (entry.nextEntry()) {
-        if (entry.seekVersion(Long.MAX_VALUE)) {
-            lastDeletionCut = 0;
-            break;
-        }
-        lastDeletionCut = Math.max(lastDeletionCut, entry.versionCut);
+        int id = blocks.add(bytes, from, to - from);
+        updateEmptySinceCut(id, bytes, from, to);
+        return id;
     }
-    emptyChunks.set(id, lastDeletionCut);
-}
 
-private void replaceChunk(int id, byte[] coveredKey, Function<Item, List<Item>> replacement) {
+    private void updateEmptySinceCut(int id, byte[] bytes, int from, int to) {
+        long lastDeletionCut = 0;
+        entry.open(bytes, from, to);
+        while (entry.nextEntry()) {
+            if (entry.seekVersion(Long.MAX_VALUE)) {
+                lastDeletionCut = 0;
+                break;
+            }
+            lastDeletionCut = Math.max(lastDeletionCut, entry.versionCut);
+        }
+        emptyChunks.set(id, lastDeletionCut);
+    }
+
+    private void replaceChunk(int id, byte[] coveredKey, Function<Item, List<Item>> replacement) {
         Directory updated = directory.replace(coveredKey, replacement);
         directory = updated;
         blocks.remove(id);

@@ -3,7 +3,6 @@ package io.lockstep.view.read;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.stream.ChangeFormat;
-import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.protocol.view.Page;
@@ -34,20 +33,14 @@ final class TestTables {
 
     TestTables(IndexLayout layout) {
         tables = new IndexTables(
-                layout,
-                reclaimer,
-                storedBlocks::get,
-                IndexTables.createEmptyManifests(layout),
-                ViewModel.START_CUT);
+                layout, reclaimer, storedBlocks::get, IndexTables.createEmptyManifests(layout), ViewModel.START_CUT);
     }
 
     void applyCut(List<Frame> frames) {
         for (Frame frame : frames) {
-            ChangeReader change = new ChangeReader(frame.payload());
-            while (change.next()) {
-                while (!tables.apply(change, frame.cut())) {
-                    loadMissingBlocks();
-                }
+            tables.addFrame(frame);
+            while (!tables.applyPendingChanges()) {
+                loadMissingBlocks();
             }
             reclaimer.reclaim();
         }

@@ -1,12 +1,11 @@
 package io.lockstep.view.read;
 
-import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.Multimap;
-import com.google.common.math.Quantiles;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import com.google.common.math.Quantiles;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.IndexLayout;
@@ -44,7 +43,7 @@ final class ViewStorageBenchmark {
     private static final int HISTORY_CUTS = 1000;
 
     private static final int REQUEST_COUNT = 40_000;
-private static final int ROUND_COUNT = 15;
+    private static final int ROUND_COUNT = 15;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final int customerCount;
@@ -93,31 +92,52 @@ private static final int ROUND_COUNT = 15;
             System.out.printf(
                     "bytes per order: spine %.1f, with lookups %.1f, with free regions %.1f%n",
                     index.replica.tables.getSpine().getBlocks().getResidentBytes() / (double) orderId,
-                    index.replica.arena.getAllocatedBytes() / (double) orderId, index.replica.arena.getReservedBytes() / (double) orderId);
+                    index.replica.arena.getAllocatedBytes() / (double) orderId,
+                    index.replica.arena.getReservedBytes() / (double) orderId);
         }
         Multimap<String, Double> micros = LinkedListMultimap.create();
-for (int round = 0; round < ROUND_COUNT; round++) {
-    micros.put("order history", timeReads(history, false, this::drawCustomer));
-    micros.put("order history, binary", timeReads(history, true, this::drawCustomer));
-    micros.put("seller dashboard", timeReads(dashboard, false, () -> getSeller(drawProduct())));
-    micros.put("product page", timeReads(productPage, false, this::drawProduct));
-    micros.put("checkout", applyCheckouts(REQUEST_COUNT));
-}
-repriceInEveryCut(0);
-for (int round = 0; round < ROUND_COUNT; round++) {
-    micros.put("page repriced in every cut", timeReads(productPage, false, () -> 0));
-}
-micros.asMap().forEach((name, values) -> System.out.printf("%s: median %.2f us (%.2f to %.2f)%n", name, Quantiles.median().compute(values), Collections.min(values), Collections.max(values)));
-}
-
-private void repriceInEveryCut(long product) {
-    for (long version = 1; version <= HISTORY_CUTS; version++) {
-        if (version > 1) {
-            productPage.addRow(-1, product, 1L, "Handmade ceramic storage basket", (version - 1) * 7919 % 20_000, version - 1);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            micros.put("order history", timeReads(history, false, this::drawCustomer));
+            micros.put("order history, binary", timeReads(history, true, this::drawCustomer));
+            micros.put("seller dashboard", timeReads(dashboard, false, () -> getSeller(drawProduct())));
+            micros.put("product page", timeReads(productPage, false, this::drawProduct));
+            micros.put("checkout", applyCheckouts(REQUEST_COUNT));
         }
-        productPage.addRow(1, product, 1L, "Handmade ceramic storage basket", version * 7919 % 20_000, version);
-        productPage.applyCut(cut++);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            micros.put("change in a sorted run", timeSortedRun(round % 2 == 0 ? 1 : -1));
+        }
+        repriceInEveryCut(0);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            micros.put("page repriced in every cut", timeReads(productPage, false, () -> 0));
+        }
+        micros.asMap()
+                .forEach((name, values) -> System.out.printf(
+                        "%s: median %.2f us (%.2f to %.2f)%n",
+                        name, Quantiles.median().compute(values), Collections.min(values), Collections.max(values)));
     }
+
+    private double timeSortedRun(int weight) {
+        LongStream.range(0, REQUEST_COUNT)
+                .forEach(
+                        id -> history.addRow(weight, -1L, 100_000 + id, 800_000_000_000_000L, "placed", 2L, 9999L, 1L));
+        long startNanos = readCpuNanos();
+        history.applyCut(cut++);
+        return (readCpuNanos() - startNanos) / 1e3 / REQUEST_COUNT;
+    }
+
+    private static long readCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private void repriceInEveryCut(long product) {
+        for (long version = 1; version <= HISTORY_CUTS; version++) {
+            if (version > 1) {
+                productPage.addRow(
+                        -1, product, 1L, "Handmade ceramic storage basket", (version - 1) * 7919 % 20_000, version - 1);
+            }
+            productPage.addRow(1, product, 1L, "Handmade ceramic storage basket", version * 7919 % 20_000, version);
+            productPage.applyCut(cut++);
+        }
     }
 
     private void addProducts() {
@@ -141,10 +161,10 @@ private void repriceInEveryCut(long product) {
         for (int i = 1; i <= checkoutCount; i++) {
             addCheckout();
             if (i % CHECKOUTS_PER_CUT == 0) {
-                long startNanos = System.nanoTime();
+                long startNanos = readCpuNanos();
                 List.of(history, dashboard, productPage, productSales, sellerTotals)
                         .forEach(index -> index.applyCut(cut));
-                elapsedNanos += System.nanoTime() - startNanos;
+                elapsedNanos += readCpuNanos() - startNanos;
                 cut++;
             }
         }
@@ -184,7 +204,7 @@ private void repriceInEveryCut(long product) {
                 new ReadShape(0, IntStream.range(0, width).boxed().toList(), encoding));
         long[] drawnKeys = LongStream.generate(keys).limit(REQUEST_COUNT).toArray();
         ByteWriter output = new ByteWriter();
-        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long startNanos = readCpuNanos();
         for (long key : drawnKeys) {
             byte[] from = KeyCodec.encodeValue(key);
             output.reset();
@@ -195,7 +215,7 @@ private void repriceInEveryCut(long product) {
                     tables.getPublishedCut(),
                     output));
         }
-        return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e3 / REQUEST_COUNT;
+        return (readCpuNanos() - startNanos) / 1e3 / REQUEST_COUNT;
     }
 
     private long drawCustomer() {

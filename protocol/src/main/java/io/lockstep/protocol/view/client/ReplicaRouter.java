@@ -18,7 +18,7 @@ final class ReplicaRouter {
     private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5);
     private static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
     /** A local replica that cannot answer at once usually waits for a cut that no other replica has either. */
-    private static final long MIN_LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(50);
+    private static final long LOCAL_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
     private static final int HEDGE_LATENCY_FACTOR = 4;
     private static final int LATENCY_SMOOTHING = 64;
@@ -53,8 +53,9 @@ final class ReplicaRouter {
     }
 
     long getHedgeDelayNanos(int nodeId) {
-        long minimum = nodeId == localNodeId ? MIN_LOCAL_HEDGE_DELAY_NANOS : MIN_HEDGE_DELAY_NANOS;
-        return Math.clamp(HEDGE_LATENCY_FACTOR * averageLatencyNanos, minimum, MAX_HEDGE_DELAY_NANOS);
+        return nodeId == localNodeId
+                ? LOCAL_HEDGE_DELAY_NANOS
+                : Math.clamp(HEDGE_LATENCY_FACTOR * averageLatencyNanos, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
     }
 
     void recordLatency(long latencyNanos) {
