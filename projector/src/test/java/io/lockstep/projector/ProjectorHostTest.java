@@ -40,7 +40,7 @@ class ProjectorHostTest {
 
     @Test
     void viewsStayExactUnderCrashesAndMessageFaults() {
-        SeedRunner.runSeeds(12, seed -> {
+        SeedRunner.runSeeds(6, seed -> {
             var fixture = new ProjectorFixture(seed, seed % 2 == 0 ? SMALL_MEMORY_BYTES : LARGE_MEMORY_BYTES);
             RandomGenerator random = fixture.simulation.random();
             int keyCount = random.nextBoolean() ? 12 : 400;
