@@ -11,8 +11,10 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.NestingLimit;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** What all binders of one statement share. */
@@ -26,6 +28,7 @@ final class Analysis {
     private final ExpressionFactory factory;
     private final List<SqlType> parameterTypes;
     private final NestingLimit nesting = new NestingLimit();
+    private final Set<String> relationAliases = new HashSet<>();
     private int nodeCount;
 
     Analysis(
@@ -54,6 +57,11 @@ final class Analysis {
 
     ExpressionFactory getFactory() {
         return factory;
+    }
+
+    /** Returns the mutable set of the names of all FROM items bound so far. */
+    Set<String> getRelationAliases() {
+        return relationAliases;
     }
 
     Expression getParameter(int index) {

@@ -1,6 +1,7 @@
 package io.lockstep.sql.analyzer;
 
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -11,6 +12,7 @@ import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.WritePlan;
@@ -111,6 +113,13 @@ public final class Analyzer {
     private static BoundCommand bindSelect(QuerySyntax syntax, Analysis analysis) {
         BoundQuery query =
                 bindResult(syntax instanceof QuerySyntax.Locking locking ? locking.body() : syntax, analysis);
+        if (syntax instanceof QuerySyntax.Locking locking
+                && locking.relation() != null
+                && !analysis.getRelationAliases().contains(locking.relation())) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "relation \"" + locking.relation() + "\" in FOR UPDATE clause not found in FROM clause");
+        }
         return new BoundCommand(
                 new Command.Query(
                         query.plan(), syntax instanceof QuerySyntax.Locking ? createLock(query.plan()) : null),
@@ -130,6 +139,10 @@ public final class Analyzer {
 
     private static WritePlan.Lock createLock(Plan plan) {
         ScanQuery query = ScanQuery.match(plan);
+        if (query == null
+                && (plan instanceof Plan.Project || plan instanceof Plan.Limit || plan instanceof Plan.Sort)) {
+            return createLock(Plans.getInputs(plan).getFirst());
+        }
         if (query != null && query.scan() instanceof Plan.TableScan scan) {
             Expression shardKey =
                     query.getAccessPath(scan.table().getPrimaryKeyOrder()).getPartitionKey();

@@ -96,6 +96,7 @@ final class FromBinder {
             throw new SqlException(
                     SqlState.DUPLICATE_ALIAS, "table name \"" + qualifier + "\" specified more than once");
         }
+        analysis.getRelationAliases().addAll(qualifiers);
         return new Source(
                 query.plan(),
                 Scope.createFields(

@@ -90,6 +90,10 @@ record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, 
             Field outer = correlation.enclosingScope.resolveColumn(name);
             return new Field(outer.qualifier(), outer.column(), correlation.capture(outer.value()), false);
         }
+        if (name.qualifier() == null && fields.stream().anyMatch(candidate -> candidate.isVisibleAs(name.name()))) {
+            throw SqlException.unsupported("the whole-row reference \"" + name.name() + "\"")
+                    .withPosition(name.position());
+        }
         SqlException error = name.qualifier() == null
                 ? new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name.name() + "\" does not exist")
                 : hasRelation

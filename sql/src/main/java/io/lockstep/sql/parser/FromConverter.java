@@ -68,6 +68,9 @@ final class FromConverter {
                     join.getChild("tableReference"),
                     right -> new FromItem.Joined(type, left, right, null, List.of(), isNatural));
         }
+        if (type != FromItem.JoinType.INNER) {
+            join.getChild("tableReference").createCursor().rejectUnsupported("lateral");
+        }
         FromItem right = convert(join.getChild("tableReference"), UnaryOperator.identity());
         return join.getChild("joinQual")
                 .read(tokens -> tokens.readToken().is("on")

@@ -186,12 +186,9 @@ final class QueryConverter {
         tokens.require(tokens.acceptAny("update", "share")
                 || tokens.accept("no", "key", "update")
                 || tokens.accept("key", "share"));
-        if (tokens.accept("of")) {
-            // A locking query reads one table, so there is only one relation to name.
-            tokens.readName();
-        }
+        String relation = tokens.accept("of") ? tokens.readName() : null;
         tokens.rejectUnsupported("nowait");
         tokens.rejectUnsupported("skip", "locked");
-        return new QuerySyntax.Locking(body);
+        return new QuerySyntax.Locking(body, relation);
     }
 }

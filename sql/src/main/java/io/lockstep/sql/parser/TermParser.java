@@ -187,7 +187,9 @@ final class TermParser {
             return negateIf(isNegated, new Term.IsNull(operand));
         }
         if (tokens.accept("distinct", "from")) {
-            return negateIf(isNegated, new Term.IsDistinct(operand, parseAbove(Precedence.IS)));
+            Term right = parseAbove(Precedence.IS);
+            tokens.require(peekPrecedence() != Precedence.IS);
+            return negateIf(isNegated, new Term.IsDistinct(operand, right));
         }
         Boolean truthValue = switch (tokens.peek().getSymbol()) {
             case "true" -> true;

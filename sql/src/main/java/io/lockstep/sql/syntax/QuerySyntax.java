@@ -35,8 +35,8 @@ public sealed interface QuerySyntax {
             @Nullable Term count,
             @Nullable Term offset) implements QuerySyntax {}
 
-    /** FOR UPDATE or one of its weaker forms. */
-    record Locking(QuerySyntax body) implements QuerySyntax {}
+    /** FOR UPDATE or one of its weaker forms, with the name after OF. */
+    record Locking(QuerySyntax body, @Nullable String relation) implements QuerySyntax {}
 
     /** One common table expression, visible in {@code body}. */
     record With(TableAlias alias, QuerySyntax definition, QuerySyntax body) implements QuerySyntax {}

@@ -15,6 +15,7 @@ import java.sql.Statement;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,15 @@ final class SqlCompatibilityIT {
     void matchesPostgres(String scriptName, String queryMode) throws Exception {
         String script =
                 com.google.common.io.Resources.toString(getClass().getResource("/sql/" + scriptName + ".sql"), UTF_8);
+        assertSameOutcomes(script, queryMode);
+    }
+
+    @Test
+    void randomQueriesMatchPostgres() throws SQLException {
+        assertSameOutcomes(RandomQueries.generateScript(Integer.getInteger("lockstep.random.queries", 500)), "simple");
+    }
+
+    private static void assertSameOutcomes(String script, String queryMode) throws SQLException {
         String option = "&preferQueryMode=" + queryMode;
         SoftAssertions assertions = new SoftAssertions();
         try (Connection actual = DriverManager.getConnection(cluster.getJdbcUrl(1) + option);
