@@ -291,7 +291,9 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
 
     /** Until then, a start without the operator's override would wait for them again. */
     private boolean areLostNodesRemoved() {
-        return Collections.disjoint(membership().listNodeIds(), host.options().lostNodeIds());
+        return commitIndex() > 0
+                && Collections.disjoint(
+                        membership().listNodeIds(), host.options().lostNodeIds());
     }
 
     private void confirmReads(Leader leader) {

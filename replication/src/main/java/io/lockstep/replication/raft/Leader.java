@@ -40,9 +40,15 @@ public final class Leader {
         this.log = state.log;
         this.membershipPlanner = new MembershipPlanner(state, followers);
         updateFollowers();
-        // The first entry of a group records its voters, so every non-empty log has a membership.
-        noOpIndex = appendEntry(NO_COMMAND, log.lastIndex() == 0 ? state.latestMembership() : null)
-                .index();
+        // The no-op also records the voters of a new group, and removes the nodes that an operator declared lost.
+        Membership latest = state.latestMembership();
+        Membership surviving = new Membership(
+                state.voters(),
+                state.excludeLostNodes(latest.learners()),
+                state.excludeLostNodes(latest.outgoingVoters()));
+        boolean recordsMembership = log.lastIndex() == 0 || !surviving.equals(latest);
+        noOpIndex =
+                appendEntry(NO_COMMAND, recordsMembership ? surviving : null).index();
     }
 
     /** Returns whether a state machine at {@code appliedIndex} has seen every command in the log and may propose. */

@@ -29,8 +29,7 @@ final class MembershipPlanner {
     Membership planNextMembership() {
         Membership current = state.latestMembership();
         List<Integer> voters = state.voters();
-        List<Integer> learners =
-                targetVoters.isEmpty() ? state.excludeLostNodes(current.learners()) : subtract(targetVoters, voters);
+        List<Integer> learners = targetVoters.isEmpty() ? current.learners() : subtract(targetVoters, voters);
         Membership sameQuorum = new Membership(voters, learners, List.of());
         if (targetVoters.isEmpty() || !sameQuorum.equals(current)) {
             return sameQuorum;
