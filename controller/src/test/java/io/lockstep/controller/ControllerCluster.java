@@ -80,6 +80,7 @@ final class ControllerCluster {
     final NavigableMap<Integer, Member> members = new TreeMap<>();
     Predicate<Dataflow> isScanning = _ -> false;
     Predicate<Dataflow> hasFailed = _ -> false;
+    long maxAppliedCut = Long.MAX_VALUE;
 
     private final ClusterBootstrap bootstrap;
     private final IntFunction<List<Role>> rolesByNodeId;
@@ -271,7 +272,7 @@ final class ControllerCluster {
         for (Dataflow dataflow : view.metadata().dataflows().values()) {
             long cutNumber = isScanning.test(dataflow)
                     ? ReplicaProgress.NO_CUT
-                    : view.latestCut().number();
+                    : Math.min(maxAppliedCut, view.latestCut().number());
             String failure = hasFailed.test(dataflow) ? "injected failure" : null;
             for (Role role : List.of(Role.PROJECTOR, Role.VIEW)) {
                 for (int partition = 0; partition < dataflow.getNodeIds(role).size(); partition++) {

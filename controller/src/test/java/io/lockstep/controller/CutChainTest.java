@@ -44,14 +44,28 @@ class CutChainTest {
     }
 
     @Test
-    void cutRateIsLimitedUnderLoad() {
+    void cutRateIsLimitedUnderLoadAndDropsWhileViewsLag() {
         ControllerCluster cluster = new ControllerCluster(2, 3);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        assertThat(countCutsInLoadedSecond(cluster)).isBetween(150L, 220L);
+
+        cluster.maxAppliedCut = cluster.getLatestCut().number();
+        countCutsInLoadedSecond(cluster);
+        countCutsInLoadedSecond(cluster);
+        assertThat(countCutsInLoadedSecond(cluster)).isBetween(9L, 11L);
+
+        cluster.maxAppliedCut = Long.MAX_VALUE;
+        countCutsInLoadedSecond(cluster);
+        assertThat(countCutsInLoadedSecond(cluster)).isBetween(150L, 220L);
+    }
+
+    private static long countCutsInLoadedSecond(ControllerCluster cluster) {
         long firstNumber = cluster.getLatestCut().number();
         for (int i = 0; i < 10_000; i++) {
             cluster.write(i % 12);
             cluster.simulation.runFor(Duration.ofNanos(100_000));
         }
-        assertThat(cluster.getLatestCut().number() - firstNumber).isBetween(150L, 220L);
+        return cluster.getLatestCut().number() - firstNumber;
     }
 
     @Test

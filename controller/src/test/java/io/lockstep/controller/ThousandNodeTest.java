@@ -16,17 +16,17 @@ import org.junit.jupiter.api.Test;
 
 /** The control plane at full size: 3 controllers, 192 shard nodes, 32 projector nodes and 773 view nodes. */
 class ThousandNodeTest {
-    private static final int NODE_COUNT = 1000;
+    private static final int CLUSTER_SIZE = 1000;
     private static final int SHARD_COUNT = 64;
 
     @Test
     void workPerNodeIsBoundedAndDeadRelaysAreBypassed() {
         ClusterSettings settings = new ClusterSettings(SHARD_COUNT, 3, 128, ClusterSettings.AUTOMATIC, 16, 2, 300);
-        ControllerCluster cluster = new ControllerCluster(1, NODE_COUNT, settings, ThousandNodeTest::listRoles);
+        ControllerCluster cluster = new ControllerCluster(1, CLUSTER_SIZE, settings, ThousandNodeTest::listRoles);
         cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
         cluster.simulation.runFor(Duration.ofSeconds(3));
 
-        int[] messageCounts = new int[NODE_COUNT];
+        int[] messageCounts = new int[CLUSTER_SIZE];
         cluster.simulation.network().setInterceptor((sender, destination, message) -> {
             if (message instanceof FeedMessage) {
                 messageCounts[sender.nodeId()]++;
@@ -43,21 +43,21 @@ class ThousandNodeTest {
         long cutCount = cluster.getLatestCut().number() - firstCutNumber;
         System.out.printf(
                 "%d cuts/s; feed messages/s sent and received: controller %d, busiest relay %d, median node %d%n",
-                cutCount, sorted[NODE_COUNT - 1], sorted[NODE_COUNT - 2], sorted[NODE_COUNT / 2]);
+                cutCount, sorted[CLUSTER_SIZE - 1], sorted[CLUSTER_SIZE - 2], sorted[CLUSTER_SIZE / 2]);
         assertThat(cutCount).isGreaterThan(30);
-        assertThat(sorted[NODE_COUNT - 1])
+        assertThat(sorted[CLUSTER_SIZE - 1])
                 .isEqualTo(messageCounts[cluster.getLeaderId()])
                 .isLessThan(10_000);
-        assertThat(sorted[NODE_COUNT - 2]).isLessThan(1200);
-        assertThat(sorted[NODE_COUNT / 2]).isLessThan(120);
+        assertThat(sorted[CLUSTER_SIZE - 2]).isLessThan(1200);
+        assertThat(sorted[CLUSTER_SIZE / 2]).isLessThan(120);
 
-        // Projector nodes are first-level relays. Losing one parent of each pair must not delay any node.
-        IntStream.of(196, 198, 200).forEach(cluster::crashNode);
+        // These nodes are first-level relays. Losing one parent of each pair must not delay any node.
+        IntStream.of(11, 17, 23).forEach(cluster::crashNode);
         long startNanos = cluster.simulation.nowNanos();
         cluster.awaitCovered(0, cluster.write(0));
         assertThat(cluster.simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(60));
 
-        IntStream.of(195, 197, 199).forEach(cluster::crashNode);
+        IntStream.of(12, 18, 24).forEach(cluster::crashNode);
         startNanos = cluster.simulation.nowNanos();
         cluster.awaitCovered(0, cluster.write(0));
         assertThat(cluster.simulation.nowNanos() - startNanos).isLessThan(SECONDS.toNanos(1));

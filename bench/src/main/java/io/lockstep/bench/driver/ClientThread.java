@@ -53,6 +53,7 @@ final class ClientThread implements Closeable {
     private long nextRepricingNanos;
     private long nextProbeNanos = System.nanoTime();
     private long nextPollNanos = System.nanoTime();
+    private long nextReadBatchNanos = System.nanoTime();
     private long pendingCount;
 
     ClientThread(DatabaseUrl url, @Nullable Routes routes, Scale scale, RunOptions options, int clientIndex)
@@ -148,7 +149,10 @@ final class ClientThread implements Closeable {
             polls.forEach(readers::submit);
             polls.clear();
         }
-        readers.dispatch(now);
+        if (now >= nextReadBatchNanos) {
+            nextReadBatchNanos = now + MILLISECONDS.toNanos(options.readBatchMillis);
+            readers.dispatch(now);
+        }
         writers.dispatch(now);
         tokenReaders.forEach(pool -> pool.dispatch(now));
         if (routedTokenReaders != null) {

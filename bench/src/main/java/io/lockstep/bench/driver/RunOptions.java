@@ -61,6 +61,13 @@ public final class RunOptions {
     int depth = 16;
 
     @Option(
+            names = "--read-batch-ms",
+            paramLabel = "MS",
+            description =
+                    "In an open loop, collect reads for this long so that they share packets. Their latency includes the delay.")
+    int readBatchMillis;
+
+    @Option(
             names = "--write-connections",
             paramLabel = "N",
             description = "Connections with one write transaction in flight.")

@@ -63,12 +63,12 @@ public final class RelayTree {
                 Service.CLUSTER_FEED.addressOn(nodeIds.get(parentIndex ^ 1)));
     }
 
-    /** Projectors come early because every view waits for them. */
+    /** Projectors are the busiest nodes and every view waits for them, so they come last, as leaves. */
     private static int computeRank(ClusterNode node) {
 
         if (node.hasRole(Role.CONTROLLER)) {
             return 0;
         }
-        return node.hasRole(Role.PROJECTOR) ? 1 : 2;
+        return node.hasRole(Role.PROJECTOR) ? 2 : 1;
     }
 }

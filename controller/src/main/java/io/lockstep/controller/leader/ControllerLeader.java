@@ -147,6 +147,7 @@ public final class ControllerLeader {
         sessions.releaseOrphans();
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
+        draft.recordViewLag(MILLISECONDS.toNanos(queries.computeCommonLagMillis()));
         draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     }
 

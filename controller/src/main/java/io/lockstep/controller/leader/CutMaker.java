@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.primitives.Longs;
 import io.lockstep.controller.feed.CutPacing;
 import io.lockstep.controller.feed.FeedMessage;
@@ -11,12 +13,17 @@ import java.util.List;
 
 /** Accumulates the committed positions that shards report, and turns them into the next cut. */
 final class CutMaker {
+    private static final int CUTS_PER_LAG = 8;
+    private static final long MAX_BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
     private final EventLoop loop;
     private final long[] terms;
     private final long[] indexes;
     private final long[] catalogVersions;
     private Cut latestCut;
     private long nextCutNanos;
+    private long previousLagNanos;
+    private long backlogIntervalNanos;
     private boolean uncoveredCommits;
 
     CutMaker(EventLoop loop, Cut latestCut) {
@@ -43,6 +50,13 @@ final class CutMaker {
         }
     }
 
+    /** While all views lag, fewer and larger cuts cost them less CPU. One high sample, such as a GC pause, is ignored. */
+    void recordViewLag(long lagNanos) {
+        backlogIntervalNanos =
+                Math.min(Math.min(lagNanos, previousLagNanos) / CUTS_PER_LAG, MAX_BACKLOG_INTERVAL_NANOS);
+        previousLagNanos = lagNanos;
+    }
+
     boolean hasUncoveredCommits() {
         return uncoveredCommits;
     }
@@ -65,7 +79,8 @@ final class CutMaker {
                 terms.clone(),
                 indexes.clone());
         uncoveredCommits = false;
-        nextCutNanos = loop.nowNanos() + CutPacing.computeIntervalNanos(metadata, previous, latestCut);
+        nextCutNanos = loop.nowNanos()
+                + Math.max(backlogIntervalNanos, CutPacing.computeIntervalNanos(metadata, previous, latestCut));
         return CutCodec.encode(previous, List.of(latestCut));
     }
 }

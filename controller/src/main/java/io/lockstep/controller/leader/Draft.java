@@ -101,6 +101,10 @@ public final class Draft {
         scheduleCut();
     }
 
+    void recordViewLag(long lagNanos) {
+        cuts.recordViewLag(lagNanos);
+    }
+
     boolean haveAllShardsReached(long catalogVersion) {
         return cuts.haveAllShardsReached(catalogVersion);
     }
