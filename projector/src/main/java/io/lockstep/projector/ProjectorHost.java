@@ -141,7 +141,7 @@ public final class ProjectorHost {
         }
         if (request instanceof StreamMessage message) {
             services.stages().publisher().onMessage(sender, message);
-            services.stages().scheduler().wake();
+            services.stages().scheduler().scheduleRound();
         } else if (request instanceof TransferMessage.Fetch fetch) {
             checkpointServer.onFetch(fetch, responder);
         }

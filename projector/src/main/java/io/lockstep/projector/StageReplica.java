@@ -137,7 +137,7 @@ final class StageReplica implements OperatorResources {
         var listener = new StreamSubscriber.Listener() {
             @Override
             public void onFramesAvailable() {
-                services.stages().scheduler().wake();
+                services.stages().scheduler().wake(stage);
             }
 
             @Override

@@ -47,6 +47,7 @@ public final class OutputLog {
 
     private long firstRetainedCut;
     private int writingFrameCount;
+    private Runnable onAdvanced = () -> {};
 
     /** Opens a log whose stored segments cover the cuts from {@code firstRetainedCut} to {@code completedCut}. */
     public OutputLog(StateReader store, byte[] prefix, long firstRetainedCut, long completedCut) {
@@ -74,6 +75,7 @@ public final class OutputLog {
             closeFrame(true);
         } else {
             endPosition = new StreamPosition(endPosition.cut() + 1, 0);
+            onAdvanced.run();
         }
     }
 
@@ -117,6 +119,10 @@ public final class OutputLog {
         update.deleteRange(toKey(endPosition.cut(), 0), KeyCodec.prefixEnd(prefix));
     }
 
+    void setAdvanceListener(Runnable listener) {
+        onAdvanced = listener;
+    }
+
     StreamPosition endPosition() {
         return endPosition;
     }
@@ -135,6 +141,7 @@ public final class OutputLog {
         payload.reset();
         recentFrames.add(frame);
         endPosition = frame.nextPosition();
+        onAdvanced.run();
     }
 
     private byte[] toKey(long cut, int part) {

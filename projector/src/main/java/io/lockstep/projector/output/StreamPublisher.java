@@ -1,5 +1,6 @@
 package io.lockstep.projector.output;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.stream.Frame;
@@ -21,28 +22,33 @@ public final class StreamPublisher {
     private static final long SUBSCRIBER_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final int TARGET_MESSAGE_BYTES = 512 << 10;
 
-    private record Publication(OutputLog log, List<Sender> senders, Consumer<RuntimeException> onReadFailure) {}
-
     private final Endpoint endpoint;
     private final Map<StreamId, Publication> publications = new LinkedHashMap<>();
     private final Map<Address, PendingMessage> pendingMessages = new LinkedHashMap<>();
+
+    /** The publications that may have frames to send. */
+    private final List<Publication> readyPublications = new ArrayList<>();
+
+    private int subscriberCount;
 
     public StreamPublisher(Endpoint endpoint) {
         this.endpoint = endpoint;
     }
 
     public void publish(StreamId streamId, OutputLog log, Consumer<RuntimeException> onReadFailure) {
-        publications.put(streamId, new Publication(log, new ArrayList<>(), onReadFailure));
+        Publication publication = new Publication(log, onReadFailure);
+        publications.put(streamId, publication);
+        log.setAdvanceListener(() -> markReady(publication));
     }
 
     public void unpublish(StreamId streamId) {
-        publications.remove(streamId);
+        readyPublications.remove(publications.remove(streamId));
     }
 
     /** Returns the first cut that a connected subscriber has not been sent, or {@link Long#MAX_VALUE} if there is none. */
     public long findOldestUnsentCut(StreamId streamId) {
         return Stream.ofNullable(publications.get(streamId))
-                .flatMap(publication -> publication.senders().stream())
+                .flatMap(publication -> publication.senders.stream())
                 .mapToLong(sender -> sender.reader.position().cut())
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -59,6 +65,7 @@ public final class StreamPublisher {
                 Sender sender = findSender(streamId, subscriber, subscriptionId);
                 if (sender != null) {
                     sender.consumedBytes = Math.max(sender.consumedBytes, consumedBytes);
+                    markReady(requireNonNull(publications.get(streamId)));
                 }
             }
             case StreamMessage.Frames _, StreamMessage.Status _ ->
@@ -68,13 +75,15 @@ public final class StreamPublisher {
 
     /** Sends what the windows allow, with one message for all streams to one subscriber. */
     public void sendFrames() {
-        for (Publication publication : publications.values()) {
+        for (Publication publication : readyPublications) {
+            publication.isReady = false;
             try {
-                publication.senders().forEach(this::collectFrames);
+                publication.senders.forEach(this::collectFrames);
             } catch (RuntimeException e) {
-                publication.onReadFailure().accept(e);
+                publication.onReadFailure.accept(e);
             }
         }
+        readyPublications.clear();
         pendingMessages.forEach(this::send);
         pendingMessages.clear();
     }
@@ -83,7 +92,24 @@ public final class StreamPublisher {
     public void expireSubscribers() {
         long nowNanos = endpoint.loop().nowNanos();
         for (Publication publication : publications.values()) {
-            publication.senders().removeIf(sender -> nowNanos - sender.lastContactNanos > SUBSCRIBER_TIMEOUT_NANOS);
+            publication.senders.removeIf(sender -> nowNanos - sender.lastContactNanos > SUBSCRIBER_TIMEOUT_NANOS);
+        }
+        subscriberCount = (int) publications.values().stream()
+                .flatMap(publication -> publication.senders.stream())
+                .map(sender -> sender.subscriber)
+                .distinct()
+                .count();
+    }
+
+    /** Returns the number of subscribing endpoints as of the last {@link #expireSubscribers}. */
+    public int subscriberCount() {
+        return subscriberCount;
+    }
+
+    private void markReady(Publication publication) {
+        if (!publication.isReady) {
+            publication.isReady = true;
+            readyPublications.add(publication);
         }
     }
 
@@ -111,14 +137,13 @@ public final class StreamPublisher {
         Publication publication = publications.get(request.streamId());
         if (publication != null && findSender(request.streamId(), subscriber, request.subscriptionId()) == null) {
             removeSenders(request.streamId(), subscriber, request.subscriptionId());
-            OutputLog.Reader reader = publication.log().openReader(request.position());
-            publication
-                    .senders()
-                    .add(new Sender(
-                            subscriber,
-                            request.subscriptionId(),
-                            reader,
-                            endpoint.loop().nowNanos()));
+            markReady(publication);
+            OutputLog.Reader reader = publication.log.openReader(request.position());
+            publication.senders.add(new Sender(
+                    subscriber,
+                    request.subscriptionId(),
+                    reader,
+                    endpoint.loop().nowNanos()));
         }
     }
 
@@ -131,7 +156,7 @@ public final class StreamPublisher {
         if (sender != null) {
             sender.lastContactNanos = endpoint.loop().nowNanos();
         }
-        OutputLog log = publication.log();
+        OutputLog log = publication.log;
         endpoint.send(
                 subscriber,
                 new StreamMessage.Status(
@@ -141,10 +166,8 @@ public final class StreamPublisher {
     private void removeSenders(StreamId streamId, Address subscriber, long maxSubscriptionId) {
         Publication publication = publications.get(streamId);
         if (publication != null) {
-            publication
-                    .senders()
-                    .removeIf(sender ->
-                            sender.subscriber.equals(subscriber) && sender.subscriptionId <= maxSubscriptionId);
+            publication.senders.removeIf(
+                    sender -> sender.subscriber.equals(subscriber) && sender.subscriptionId <= maxSubscriptionId);
         }
     }
 
@@ -152,11 +175,23 @@ public final class StreamPublisher {
         Publication publication = publications.get(streamId);
         return publication == null
                 ? null
-                : publication.senders().stream()
+                : publication.senders.stream()
                         .filter(sender ->
                                 sender.subscriptionId == subscriptionId && sender.subscriber.equals(subscriber))
                         .findFirst()
                         .orElse(null);
+    }
+
+    private static final class Publication {
+        final OutputLog log;
+        final Consumer<RuntimeException> onReadFailure;
+        final List<Sender> senders = new ArrayList<>();
+        boolean isReady;
+
+        Publication(OutputLog log, Consumer<RuntimeException> onReadFailure) {
+            this.log = log;
+            this.onReadFailure = onReadFailure;
+        }
     }
 
     private static final class Sender {

@@ -1,11 +1,14 @@
 package io.lockstep.projector.stage;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,6 +24,10 @@ public final class StageScheduler {
 
     private static final long MAX_BUILD_PAUSE_NANOS = MILLISECONDS.toNanos(5);
 
+    private static final int UNBATCHED_SUBSCRIBER_COUNT = 4;
+    private static final long SEND_INTERVAL_PER_SUBSCRIBER_NANOS = MICROSECONDS.toNanos(300);
+    private static final long MAX_SEND_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
+
     private final EventLoop loop;
     private final LongSupplier latestCut;
     private final StateCache cache;
@@ -28,8 +35,11 @@ public final class StageScheduler {
     private final long dirtyBudgetBytes;
     private final ArrayDeque<Stage> waitingStages = new ArrayDeque<>();
     private final ArrayDeque<Stage> backloggedStages = new ArrayDeque<>();
+    private final Set<Stage> wokenStages = new HashSet<>();
     private int stageCount;
     private int openStepCount;
+    private long lastSendNanos;
+    private boolean areAllStagesWoken;
     private boolean isRoundScheduled;
     private boolean isBacklogScheduled;
 
@@ -45,10 +55,23 @@ public final class StageScheduler {
         this.cache = cache;
         this.publisher = publisher;
         this.dirtyBudgetBytes = dirtyBudgetBytes;
+        lastSendNanos = loop.nowNanos();
     }
 
     /** Runs the waiting stages and sends their frames, once, after the events of this loop iteration. */
     public void wake() {
+        areAllStagesWoken = true;
+        scheduleRound();
+    }
+
+    /** Like {@link #wake()}, for an input of one stage. */
+    public void wake(Stage stage) {
+        wokenStages.add(stage);
+        scheduleRound();
+    }
+
+    /** Sends the available frames after the events of this loop iteration. */
+    public void scheduleRound() {
         if (!isRoundScheduled) {
             isRoundScheduled = true;
             loop.executeAfterEvents(this::runWaitingStages);
@@ -72,6 +95,7 @@ public final class StageScheduler {
     }
 
     void remove(Stage stage) {
+        wokenStages.remove(stage);
         if (waitingStages.remove(stage) || backloggedStages.remove(stage)) {
             stageCount--;
             openStepCount -= stage.isInStep() ? 1 : 0;
@@ -85,8 +109,15 @@ public final class StageScheduler {
 
     private void runWaitingStages() {
         isRoundScheduled = false;
+        boolean runsAllStages = areAllStagesWoken;
+        areAllStagesWoken = false;
         for (int remaining = waitingStages.size(); remaining > 0; remaining--) {
-            runSlice(waitingStages.remove());
+            Stage stage = waitingStages.remove();
+            if (wokenStages.remove(stage) || runsAllStages) {
+                runSlice(stage);
+            } else {
+                waitingStages.add(stage);
+            }
         }
         finishRound(0);
     }
@@ -110,8 +141,20 @@ public final class StageScheduler {
         (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
     }
 
+    /** A send costs a socket write per subscriber, so a node with many of them batches the output of several slices. */
+    private void sendFramesIfDue() {
+        long intervalNanos = Math.min(
+                (publisher.subscriberCount() - UNBATCHED_SUBSCRIBER_COUNT) * SEND_INTERVAL_PER_SUBSCRIBER_NANOS,
+                MAX_SEND_INTERVAL_NANOS);
+        long nowNanos = loop.nowNanos();
+        if (backloggedStages.isEmpty() || nowNanos - lastSendNanos >= intervalNanos) {
+            lastSendNanos = nowNanos;
+            publisher.sendFrames();
+        }
+    }
+
     private void finishRound(long pauseNanos) {
-        publisher.sendFrames();
+        sendFramesIfDue();
         cache.evictExcess();
         if (isBacklogScheduled || backloggedStages.isEmpty()) {
             return;

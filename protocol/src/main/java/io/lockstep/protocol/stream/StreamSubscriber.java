@@ -6,6 +6,7 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.Network;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -30,6 +31,8 @@ public final class StreamSubscriber {
     private final Endpoint endpoint;
     private final LongSupplier latestCut;
     private final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
+    private final Int2LongOpenHashMap lastFrameTicks = new Int2LongOpenHashMap();
+    private long tickCount;
     private long lastSubscriptionId;
     private boolean isTickScheduled;
 
@@ -72,6 +75,11 @@ public final class StreamSubscriber {
         return latestCut.getAsLong();
     }
 
+    /** Returns how many ticks ago {@code nodeId} last sent a frame of any stream. */
+    long getSilentTicks(int nodeId) {
+        return tickCount - lastFrameTicks.get(nodeId);
+    }
+
     long register(Subscription subscription) {
         subscriptions.put(++lastSubscriptionId, subscription);
         return lastSubscriptionId;
@@ -83,6 +91,7 @@ public final class StreamSubscriber {
 
     private void onMessage(Address sender, Message message) {
         if (message instanceof StreamMessage.Frames(long[] subscriptionIds, List<Frame> frames)) {
+            lastFrameTicks.put(sender.nodeId(), tickCount);
             for (int i = 0; i < subscriptionIds.length; i++) {
                 Subscription subscription = subscriptions.get(subscriptionIds[i]);
                 if (subscription != null) {
@@ -104,6 +113,7 @@ public final class StreamSubscriber {
         isTickScheduled = true;
         endpoint.loop().schedule(TICK_NANOS, () -> {
             isTickScheduled = false;
+            tickCount++;
             List.copyOf(subscriptions.values()).forEach(Subscription::onTick);
             scheduleTick();
         });

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Subscription {
     private static final int NO_NODE = -1;
     private static final int STALLED_PROBE_TICKS = 2;
+    private static final int BUSY_PROBE_TICKS = 10;
     private static final int PERIODIC_PROBE_TICKS = 40;
     private static final int MAX_PRODUCER_LAG_CUTS = 100;
 
@@ -111,7 +112,7 @@ public final class Subscription {
         notRetainedTicks = 0;
         nodesWithoutPosition.remove(nodeId);
         boolean endsStall =
-                stalledTicks >= STALLED_PROBE_TICKS && status.endPosition().compareTo(position) > 0;
+                stalledTicks >= getStallTimeoutTicks() && status.endPosition().compareTo(position) > 0;
         boolean shouldSubscribe = nodeId == producerNodeId
                 ? !status.isSubscribed()
                 : nodeId == choosePreferredProducer() && status.endPosition().compareTo(probedPosition) >= 0;
@@ -136,11 +137,19 @@ public final class Subscription {
             return;
         }
         stalledTicks = frames.isEmpty() && position.cut() <= subscriber.getLatestCut() ? stalledTicks + 1 : 0;
-        if (++ticksSinceProbe >= (stalledTicks >= STALLED_PROBE_TICKS ? STALLED_PROBE_TICKS : PERIODIC_PROBE_TICKS)) {
+        if (++ticksSinceProbe
+                >= (stalledTicks >= getStallTimeoutTicks() ? getStallTimeoutTicks() : PERIODIC_PROBE_TICKS)) {
             ticksSinceProbe = 0;
             probedPosition = position;
             producerNodeIds.get().forEach(nodeId -> send(nodeId, new StreamMessage.Probe(streamId, subscriptionId)));
         }
+    }
+
+    /** A producer that still sends other streams is busy rather than lost, and probes would only add to its load. */
+    private int getStallTimeoutTicks() {
+        return receivedBytes > 0 && subscriber.getSilentTicks(producerNodeId) <= STALLED_PROBE_TICKS
+                ? BUSY_PROBE_TICKS
+                : STALLED_PROBE_TICKS;
     }
 
     private void markRetained() {
