@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -24,6 +27,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private static final String DELETED_SUFFIX = ".deleted";
     private static final long MEBIBYTE = 1 << 20;
     private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int TARGET_SORTED_RUN_COUNT = 8;
 
     static {
         RocksDB.loadLibrary();
@@ -33,6 +37,10 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private final LRUCache cache;
     private final WriteBufferManager writeBuffers;
     private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal()
+            .setSizeRatio(20)
+            .setMinMergeWidth(3)
+            .setMaxSizeAmplificationPercent(150);
     private final Options options;
 
     /** Creates a factory whose stores together use about {@code memoryBytes} outside the heap. */
@@ -49,6 +57,12 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
                 // Every INSERT looks up an absent key, which this filter answers without a skip list search.
                 .setMemtablePrefixBloomSizeRatio(0.03)
                 .setMemtableWholeKeyFiltering(true)
+                // Checkpoints flush small files, every few of which leveled compaction would merge into a whole level.
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(compaction)
+                .setLevel0FileNumCompactionTrigger(TARGET_SORTED_RUN_COUNT)
+                // Reclaims the space of deleted ranges in a store that receives few writes.
+                .setPeriodicCompactionSeconds(Duration.ofDays(1).toSeconds())
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
                 // Incremental writeback keeps a flush from delaying the fsync of the write-ahead log.

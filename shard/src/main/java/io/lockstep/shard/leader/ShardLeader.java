@@ -150,7 +150,15 @@ public final class ShardLeader {
                     exists[index] ? log.rows().getWriteIndex(keys.get(index), state.writtenIndex()) : null
                 });
             }
-            confirmAndRespond(request, List.of(StatementResult.ofRows(rows)));
+            List<StatementResult> results = List.of(StatementResult.ofRows(rows));
+            long appliedIndex = state.appliedPosition().index();
+            if (state.catalogVersion() >= find.catalogVersion()
+                    && rows.stream().allMatch(row -> row[0] instanceof Long index && index <= appliedIndex)) {
+                // Committed rows that cannot be deleted exist under any later leader too.
+                respond(request, new ShardResult(state.shardId(), appliedIndex, false, results, null));
+            } else {
+                confirmAndRespond(request, results);
+            }
         });
     }
 
