@@ -1,0 +1,17 @@
+package io.lockstep.testing.faults.history;
+
+import java.util.List;
+
+/** A statement that changes the schema or the cluster, or that concerns the audit. {@code viewName} may be empty. */
+public record AdminStatement(Call call, Kind kind, String viewName, String sql, List<String> rows)
+        implements Operation {
+    /** The purpose of the statement. */
+    public enum Kind {
+        BUILD_VIEW,
+        DROP_VIEW,
+        ALTER_TABLE,
+        ALTER_SYSTEM,
+        VERIFY_VIEW,
+        LIST_AUDIT_MISMATCHES
+    }
+}

@@ -1,0 +1,69 @@
+package io.lockstep.testing.faults.workload;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Futures;
+import io.lockstep.client.DatabaseUrl;
+import io.lockstep.testing.faults.history.Call;
+import io.lockstep.testing.faults.history.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Creates the ledger schema and records the operations of concurrent clients. */
+public final class HistoryRecorder implements AutoCloseable {
+    private final Recording recording;
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final List<Future<?>> clients = new ArrayList<>();
+    private final Random seeds;
+
+    public HistoryRecorder(DatabaseUrl url, Path historyPath, long seed) throws IOException {
+        recording = new Recording(url, new HistoryFile(historyPath));
+        seeds = new Random(seed);
+    }
+
+    public void createSchema() {
+        try (SessionConnection session = new SessionConnection(recording, Duration.ofMinutes(5))) {
+            for (String sql : LedgerSchema.DEFINITIONS) {
+                Call call = session.runAction(connection -> SessionConnection.queryStrings(connection, sql));
+                checkState(call.hasSucceeded(), "%s failed: %s", sql, call);
+            }
+        }
+    }
+
+    public void startClients(int clientCount) {
+        for (int index = 0; index < clientCount; index++) {
+            LedgerWorkload workload = new LedgerWorkload(recording, seeds.nextLong());
+            startClient(index % 2 == 0 ? workload::runLongSession : workload::runShortSessions);
+        }
+    }
+
+    public void startAdminClients() {
+        startClient(new AdminWorkload(recording, seeds.nextLong())::runSchemaChanges);
+        startClient(new AdminWorkload(recording, seeds.nextLong())::runMembershipChanges);
+    }
+
+    /** Stops the clients and records the final state. Call it once all faults have ended. */
+    public void finishRecording() {
+        recording.stopClients();
+        clients.forEach(Futures::getUnchecked);
+        FinalReader.recordFinalState(recording);
+    }
+
+    @Override
+    public void close() throws IOException {
+        recording.stopClients();
+        executor.close();
+        recording.history().close();
+    }
+
+    private void startClient(Runnable client) {
+        clients.add(executor.submit(client));
+    }
+}
