@@ -52,6 +52,10 @@ SELECT p.id, o.id FROM p JOIN o ON o.id = p.price ORDER BY 1;
 SELECT p.id, t.* FROM p, unnest(p.tags) WITH ORDINALITY AS t (tag, n) ORDER BY 1, 3;
 SELECT id, unnest(tags) FROM p ORDER BY 1, 2;
 
+WITH t (n, i, j) AS (VALUES (1, interval '1 day', '1'::jsonb), (2, '24 hours', '1.0'), (3, '1 day', '2'), (4, '1 hour', '1'))
+SELECT a.n, b.n, a.j IN ('1.00', '5'), a.i IN (SELECT i FROM t WHERE n = 2), rank() OVER (ORDER BY a.i)
+FROM t a FULL JOIN t b ON a.i = b.i AND a.j = b.j ORDER BY a.i, 1, 2;
+
 -- Grouping
 SELECT pid, count(*), count(DISTINCT qty), sum(qty) FILTER (WHERE cid > 1), avg(qty), min(note), max(id) FROM o GROUP BY pid ORDER BY pid DESC;
 SELECT qty % 2 AS parity, count(*) + 1 FROM o GROUP BY parity HAVING sum(id) > 10 AND qty % 2 >= 0 ORDER BY max(id);

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
@@ -79,8 +80,8 @@ final class CallBinder {
                     SqlState.WRONG_OBJECT_TYPE, "aggregate function " + call.name() + " needs an argument");
         }
         boolean isStar = call.arguments().equals(List.of(new Term.Star(null)));
-        ResolvedAggregate resolved =
-                analysis.getFactory().resolveAggregate(function, isStar ? List.of() : terms.bindAll(call.arguments()));
+        List<Expression> arguments = isStar ? List.of() : terms.bindAll(call.arguments());
+        ResolvedAggregate resolved = analysis.getFactory().resolveAggregate(function, arguments);
         AggregateCall bound = new AggregateCall(
                 function,
                 resolved.arguments(),
@@ -88,6 +89,9 @@ final class CallBinder {
                 terms.bindCondition(call.filter()),
                 List.of(),
                 resolved.type());
+        if (call.isDistinct()) {
+            KeyTypes.requireCanonical(Lists.transform(arguments, Expression::type), "a DISTINCT aggregate");
+        }
         DerivedColumns.Ordering order = bindOrdering(call.order());
         List<Expression> operands = Stream.of(bound.arguments(), List.of(bound.filter()), order.values())
                 .flatMap(List::stream)
@@ -110,7 +114,9 @@ final class CallBinder {
             if (window.call().equals(Term.Call.of(function.name().toLowerCase(Locale.ROOT), List.of()))) {
                 return columns.add(new DerivedColumns.Rank(
                         function,
-                        window.partitionBy().stream().map(terms::bindStandalone).toList(),
+                        window.partitionBy().stream()
+                                .map(term -> bindSortValue(term, "PARTITION BY"))
+                                .toList(),
                         bindOrdering(window.order())));
             }
         }
@@ -120,10 +126,16 @@ final class CallBinder {
 
     private DerivedColumns.Ordering bindOrdering(List<SortItem> items) {
         return new DerivedColumns.Ordering(
-                items.stream().map(item -> terms.bindStandalone(item.term())).toList(),
+                items.stream()
+                        .map(item -> bindSortValue(item.term(), "ORDER BY"))
+                        .toList(),
                 IntStream.range(0, items.size())
                         .mapToObj(i -> items.get(i).toSortKey(i))
                         .toList());
+    }
+
+    private Expression bindSortValue(Term term, String construct) {
+        return KeyTypes.toSortValue(analysis.getFactory(), terms.bindStandalone(term), construct);
     }
 
     private DerivedColumns getDerivedColumns(String sqlState, String functionKind) {

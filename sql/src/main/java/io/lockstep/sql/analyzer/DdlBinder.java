@@ -138,7 +138,9 @@ final class DdlBinder {
                 throw SqlException.unsupported("an index on an expression")
                         .withHint("Compute the expression as a column of a materialized view, and index that.");
             }
-            keys.add(item.toSortKey(scope.resolveColumn(column).column().attributeNumber() - 1));
+            ResultColumn keyColumn = scope.resolveColumn(column).column();
+            KeyTypes.requireCanonical(List.of(keyColumn.type()), "an index");
+            keys.add(item.toSortKey(keyColumn.attributeNumber() - 1));
             columnNames.add(column.name());
         }
         RelationResolver.checkDistinctColumns(columnNames);

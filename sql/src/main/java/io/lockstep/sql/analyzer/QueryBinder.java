@@ -144,6 +144,9 @@ final class QueryBinder {
                 .mapToObj(i -> ResultColumn.of(
                         left.columns().get(i).name(), pairs.get(i).getFirst().type()))
                 .toList();
+        if (!operation.isAll()) {
+            KeyTypes.requireCanonical(leftPlan.types(), operation.operator().name());
+        }
         if (operation.operator() == QuerySyntax.SetOperator.UNION) {
             Plan union = new Plan.UnionAll(List.of(leftPlan, rightPlan));
             return new BoundQuery(operation.isAll() ? union : new Plan.Distinct(union), columns);

@@ -62,6 +62,7 @@ final class SelectBinder {
         if (!distinctColumns.isEmpty()) {
             plan = keepFirstRows(plan, distinctColumns, order);
         } else if (select.isDistinct()) {
+            KeyTypes.requireCanonical(plan.types(), "DISTINCT");
             if (outputs.size() > visibleCount) {
                 throw new SqlException(
                         SqlState.INVALID_COLUMN_REFERENCE,
@@ -93,10 +94,8 @@ final class SelectBinder {
 
     private int getOutputIndex(Term term, String clause) {
         int index = findSelectedIndex(term, clause);
-        if (index >= 0) {
-            return outputs.indexOf(outputs.get(index));
-        }
-        Expression value = terms.bindStandalone(term);
+        Expression value = KeyTypes.toSortValue(
+                analysis.getFactory(), index >= 0 ? outputs.get(index) : terms.bindStandalone(term), clause);
         if (!outputs.contains(value)) {
             outputs.add(value);
         }
@@ -152,6 +151,7 @@ final class SelectBinder {
                     SqlState.GROUPING_ERROR,
                     "aggregate, window and set-returning functions are not allowed in GROUP BY");
         }
+        KeyTypes.requireCanonical(List.of(key.type()), "GROUP BY");
         return key;
     }
 

@@ -61,11 +61,13 @@ final class TableConstraints {
         }
         draft.primaryKeyName = chooseName(add.name(), List.of(), "pkey");
         draft.primaryKey = RelationResolver.getColumns(draft.toTable(), add.columns());
+        KeyTypes.requireCanonical(new Plan.TableScan(draft.toTable(), draft.primaryKey).types(), "a primary key");
         draft.primaryKey.forEach(ordinal -> setNotNull(ordinal, true));
     }
 
     void addUnique(TableAction.AddUnique add) {
         List<Integer> columns = RelationResolver.getColumns(draft.toTable(), add.columns());
+        KeyTypes.requireCanonical(new Plan.TableScan(draft.toTable(), columns).types(), "a unique constraint");
         if (add.name() != null || !columns.equals(draft.primaryKey)) {
             addLocalIndex(new Index(
                     CatalogObject.UNASSIGNED_ID,

@@ -3,7 +3,6 @@ package io.lockstep.sql.expression;
 import io.lockstep.sql.type.Interval;
 import io.lockstep.sql.type.Jsonb;
 import io.lockstep.sql.type.SqlType;
-import io.lockstep.sql.type.TypeKind;
 import io.lockstep.sql.type.Values;
 import java.util.List;
 
@@ -12,7 +11,7 @@ final class ComparisonEvaluators {
     private ComparisonEvaluators() {}
 
     static Evaluator compareValues(ComparisonOperator operator, SqlType type, Evaluator left, Evaluator right) {
-        boolean hasCanonicalValues = hasCanonicalValues(type);
+        boolean hasCanonicalValues = type.hasCanonicalValues();
         return (row, context) -> {
             Object leftValue = left.evaluate(row, context);
             Object rightValue = right.evaluate(row, context);
@@ -40,7 +39,7 @@ final class ComparisonEvaluators {
 
     static Evaluator compareWithArray(Expression.ArrayComparison node, Evaluator left, Evaluator array) {
         boolean isAll = node.isAll();
-        boolean hasCanonicalValues = hasCanonicalValues(node.left().type());
+        boolean hasCanonicalValues = node.left().type().hasCanonicalValues();
         boolean isMembershipTest = hasCanonicalValues
                 && node.operator() == (isAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
         return (row, context) -> {
@@ -67,11 +66,6 @@ final class ComparisonEvaluators {
             }
             return result;
         };
-    }
-
-    /** Equal intervals (1 day, 24 hours) and jsonb numbers (1.0, 1) can differ for {@link Values#compare}. */
-    private static boolean hasCanonicalValues(SqlType type) {
-        return !type.is(TypeKind.INTERVAL) && !type.is(TypeKind.JSONB);
     }
 
     private static int compare(Object left, Object right, boolean hasCanonicalValues) {

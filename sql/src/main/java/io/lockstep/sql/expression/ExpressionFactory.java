@@ -205,6 +205,9 @@ public final class ExpressionFactory {
         if (type == null) {
             throw CallResolver.createResolutionError(operator.symbol(), List.of(left, right), true, false);
         }
+        if (type.isArray() && !type.hasCanonicalValues()) {
+            throw SqlException.unsupported("operator " + operator.symbol() + " on " + type);
+        }
         if (type.kind() == TypeKind.JSONB && operator.commute() != operator) {
             throw SqlException.unsupported("operator " + operator.symbol() + " on jsonb");
         }

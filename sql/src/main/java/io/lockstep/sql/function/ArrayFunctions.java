@@ -32,7 +32,14 @@ final class ArrayFunctions {
                 defineAccessors(functions, kind.catalogName(), SqlType.of(kind).elementType(), 0);
             } else if (kind.arrayOid() != 0) {
                 defineAccessors(functions, kind.catalogName() + "[]", SqlType.of(kind), 1);
-                defineOperators(functions, declaration -> declaration.replace("T", kind.catalogName()));
+                UnaryOperator<String> typed = declaration -> declaration.replace("T", kind.catalogName());
+                defineOperators(functions, typed);
+                if (SqlType.of(kind).hasCanonicalValues()) {
+                    defineSearches(functions, typed);
+                }
+                if (kind != TypeKind.JSONB && kind != TypeKind.JSON) {
+                    defineExtremes(functions, typed);
+                }
             }
         }
         for (String type : List.of("int4", "int8")) {
@@ -90,27 +97,6 @@ final class ArrayFunctions {
     }
 
     private static void defineOperators(FunctionDefinitions functions, UnaryOperator<String> typed) {
-        functions.addUnary(
-                typed.apply("greatest(T[]): T"),
-                (List<?> values) -> values.stream()
-                        .filter(Objects::nonNull)
-                        .max(Values::compare)
-                        .orElse(null));
-        functions.addUnary(
-                typed.apply("least(T[]): T"),
-                (List<?> values) -> values.stream()
-                        .filter(Objects::nonNull)
-                        .min(Values::compare)
-                        .orElse(null));
-        functions.addBinary(
-                typed.apply("@>(T[], T[]): bool"),
-                (List<?> whole, List<?> part) -> part.stream().allMatch(collectNonNull(whole)::contains));
-        functions.addBinary(
-                typed.apply("<@(T[], T[]): bool"),
-                (List<?> part, List<?> whole) -> part.stream().allMatch(collectNonNull(whole)::contains));
-        functions.addBinary(
-                typed.apply("&&(T[], T[]): bool"),
-                (List<?> left, List<?> right) -> left.stream().anyMatch(collectNonNull(right)::contains));
         functions.addNonStrict(
                 typed.apply("|| array_cat(T[], T[]): T[]"),
                 Volatility.IMMUTABLE,
@@ -123,6 +109,33 @@ final class ArrayFunctions {
                 typed.apply("|| array_prepend(T, T[]): T[]"),
                 Volatility.IMMUTABLE,
                 (values, _) -> concatenateArrays(Collections.singletonList(values[0]), values[1]));
+    }
+
+    private static void defineExtremes(FunctionDefinitions functions, UnaryOperator<String> typed) {
+        functions.addUnary(
+                typed.apply("greatest(T[]): T"),
+                (List<?> values) -> values.stream()
+                        .filter(Objects::nonNull)
+                        .max(Values::compare)
+                        .orElse(null));
+        functions.addUnary(
+                typed.apply("least(T[]): T"),
+                (List<?> values) -> values.stream()
+                        .filter(Objects::nonNull)
+                        .min(Values::compare)
+                        .orElse(null));
+    }
+
+    private static void defineSearches(FunctionDefinitions functions, UnaryOperator<String> typed) {
+        functions.addBinary(
+                typed.apply("@>(T[], T[]): bool"),
+                (List<?> whole, List<?> part) -> part.stream().allMatch(collectNonNull(whole)::contains));
+        functions.addBinary(
+                typed.apply("<@(T[], T[]): bool"),
+                (List<?> part, List<?> whole) -> part.stream().allMatch(collectNonNull(whole)::contains));
+        functions.addBinary(
+                typed.apply("&&(T[], T[]): bool"),
+                (List<?> left, List<?> right) -> left.stream().anyMatch(collectNonNull(right)::contains));
         functions.addNonStrict(
                 typed.apply("array_position(T[], T): int4"),
                 Volatility.IMMUTABLE,

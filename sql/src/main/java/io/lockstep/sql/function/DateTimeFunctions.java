@@ -23,6 +23,9 @@ final class DateTimeFunctions {
     private DateTimeFunctions() {}
 
     static void define(FunctionDefinitions functions) {
+        functions.addUnary(
+                "lockstep.interval_microseconds(interval): int8",
+                value -> Interval.fromValue(value).getTotalMicros());
         functions.addStable(
                 "now current_timestamp transaction_timestamp(): timestamptz",
                 (_, context) -> context.getTransactionTimestamp());

@@ -56,7 +56,11 @@ final class JoinPushdown {
     }
 
     private boolean addKey(Expression leftKey, Expression rightKey) {
-        boolean isKey = readsLeft(leftKey) && !readsRight(leftKey) && readsRight(rightKey) && !readsLeft(rightKey);
+        boolean isKey = leftKey.type().hasCanonicalValues()
+                && readsLeft(leftKey)
+                && !readsRight(leftKey)
+                && readsRight(rightKey)
+                && !readsLeft(rightKey);
         if (isKey) {
             leftKeys.add(leftKey);
             rightKeys.add(toRightRow(rightKey));

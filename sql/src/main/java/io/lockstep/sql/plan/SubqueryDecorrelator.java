@@ -81,7 +81,9 @@ final class SubqueryDecorrelator {
     }
 
     private @Nullable Plan createSemiJoin(Plan input, Plan rows, boolean isNegated) {
-        if (innerKeys.isEmpty() || isCorrelated(rows)) {
+        if (innerKeys.isEmpty()
+                || !innerKeys.stream().allMatch(key -> key.type().hasCanonicalValues())
+                || isCorrelated(rows)) {
             return null;
         }
         Plan keys = new Plan.Aggregate(decorrelate(rows), innerKeys, List.of());

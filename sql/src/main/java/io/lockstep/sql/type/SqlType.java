@@ -118,6 +118,11 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
         return is(TypeKind.BIGINT) || is(TypeKind.INTEGER) || is(TypeKind.SMALLINT);
     }
 
+    /** Returns whether equal values have equal keys, unlike the intervals 1 day and 24 hours, or jsonb 1 and 1.0. */
+    public boolean hasCanonicalValues() {
+        return kind != TypeKind.INTERVAL && kind != TypeKind.JSONB && kind != TypeKind.JSON;
+    }
+
     public boolean isFloatingPoint() {
         return is(TypeKind.DOUBLE) || is(TypeKind.REAL);
     }

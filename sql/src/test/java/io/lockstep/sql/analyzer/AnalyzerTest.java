@@ -56,6 +56,12 @@ final class AnalyzerTest {
             EXPLAIN ANALYZE SELECT 1 | ANALYZE
             COPY p FROM 'file.csv' | file
             COPY p FROM STDIN (FREEZE) | FREEZE
+            SELECT name::jsonb FROM p GROUP BY 1 | jsonb in GROUP BY
+            SELECT name::jsonb FROM p ORDER BY 1 | jsonb in ORDER BY
+            SELECT DISTINCT name::interval FROM p | interval in DISTINCT
+            SELECT count(DISTINCT name::jsonb) FROM p | jsonb in a DISTINCT aggregate
+            SELECT name::jsonb FROM p UNION SELECT '1' | jsonb in UNION
+            CREATE TABLE n (id interval PRIMARY KEY) | interval in a primary key
             CREATE TEMP TABLE n (id int) | TEMP
             CREATE TABLE n (id int) PARTITION BY HASH (id) | PARTITION
             CREATE TABLE n (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
