@@ -2,6 +2,7 @@ package io.lockstep.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -65,5 +66,16 @@ class KeyCodecTest {
         KeyCodec.writeValue(output, value, descending, nullsFirst);
         output.writeByte(suffix);
         return new ByteKey(output.toByteArray());
+    }
+
+    @Test
+    void packsShortIntegerKeysIntoOneLong() {
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            for (long value : new long[] {(1L << bit) - 1, 1L << bit, -(1L << bit), ~(1L << bit)}) {
+                byte[] key = KeyCodec.encodeValue(value);
+                assertThat(KeyCodec.packLong(value))
+                        .isEqualTo(key.length > Long.BYTES ? 0 : Longs.fromByteArray(Arrays.copyOf(key, Long.BYTES)));
+            }
+        }
     }
 }

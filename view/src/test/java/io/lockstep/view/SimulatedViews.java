@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -30,6 +31,8 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.storage.StorageException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,6 +63,7 @@ final class SimulatedViews {
     final MutableClusterView cluster;
     final FakeProjector projector;
     private final long memoryBytes;
+    private @Nullable StateStore corruptStore;
     private final Map<Integer, StateStore> stores = new HashMap<>();
     private final Map<Integer, ViewHost> hosts = new HashMap<>();
     private final Map<Integer, ViewClient> clients = new HashMap<>();
@@ -158,23 +162,33 @@ final class SimulatedViews {
                 onResult.accept(localPage);
                 return;
             }
-            read.read(request, SECONDS.toNanos(5), new ReadCallback() {
-                @Override
-                public void onPage(Page page) {
-                    onResult.accept(page);
-                }
-
-                @Override
-                public void onError(SqlError error) {
-                    onResult.accept(error.sqlState());
-                }
-
-                @Override
-                public void onDataflowRetired() {
-                    onResult.accept(RETIRED);
-                }
-            });
+            read.read(request, SECONDS.toNanos(5), createCallback(onResult));
         });
+    }
+
+    /** Passes the page, the SQLSTATE or {@link #RETIRED} to {@code onResult}. */
+    static ReadCallback createCallback(Consumer<Object> onResult) {
+        return new ReadCallback() {
+            @Override
+            public void onPage(Page page) {
+                onResult.accept(page);
+            }
+
+            @Override
+            public void onError(SqlError error) {
+                onResult.accept(error.sqlState());
+            }
+
+            @Override
+            public void onDataflowRetired() {
+                onResult.accept(RETIRED);
+            }
+        };
+    }
+
+    /** Makes every further call to the node's current store fail. */
+    void corruptStore(int nodeId) {
+        corruptStore = getStore(nodeId);
     }
 
     StateStore getStore(int nodeId) {
@@ -186,8 +200,14 @@ final class SimulatedViews {
         return new StateStoreFactory() {
             @Override
             public StateStore open(String name) {
-                stores.put(nodeId, factory.open(name));
-                return getStore(nodeId);
+                StateStore store = factory.open(name);
+                stores.put(nodeId, store);
+                return Reflection.newProxy(StateStore.class, (_, method, arguments) -> {
+                    if (store.equals(corruptStore)) {
+                        throw new StorageException("injected corruption", true, new IOException());
+                    }
+                    return method.invoke(store, arguments);
+                });
             }
 
             @Override

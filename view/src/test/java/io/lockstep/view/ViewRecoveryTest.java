@@ -126,6 +126,21 @@ class ViewRecoveryTest {
     }
 
     @Test
+    void replacesCorruptStoreWithoutFailingReads() {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        views.writeFor(Duration.ofSeconds(3));
+        views.projector.dropThrough(ViewModel.START_CUT);
+
+        views.corruptStore(0);
+
+        assertThat(views.read(0, ReadRequest.ofPartition(0, views.model.getLatestCut()))
+                        .failure())
+                .isNull();
+        assertServesLatestCutAlone(views);
+        assertThat(views.simulation.node(0).stateStores().listNames()).contains("views-2");
+    }
+
+    @Test
     void keepsServingWhileDiskIsFull() {
         var views = new SimulatedViews(1, LARGE_MEMORY_BYTES);
         views.simulation.node(0).disk().setFull(true);

@@ -2,14 +2,21 @@ package io.lockstep.view;
 
 import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static io.lockstep.view.SimulatedViews.PROJECTOR_NODE_ID;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ViewRoutingTest {
@@ -76,6 +83,33 @@ class ViewRoutingTest {
                 .isEqualTo(2);
         views.writeFor(Duration.ofMillis(100));
         assertThat(views.read(GATEWAY_NODE_ID, requestPage(0)).cut()).isEqualTo(3);
+    }
+
+    @Test
+    void sendsOneRequestForIdenticalConcurrentReads() {
+        long initialMessageCount = simulation.network().messageCount();
+        List<Object> outcomes = startReads(100, _ -> requestPage(1));
+        simulation.runUntil(() -> outcomes.size() == 100, SimulatedViews.TIMEOUT);
+        assertThat(outcomes).hasOnlyElementsOfType(Page.class);
+        assertThat(simulation.network().messageCount() - initialMessageCount).isLessThan(10);
+    }
+
+    @Test
+    void refusesReadsBeyondTheWaitQueue() {
+        List<Object> outcomes = startReads(20_000, i -> requestPage(2 + i));
+        simulation.runFor(Duration.ofMillis(4));
+        assertThat(outcomes).hasSizeGreaterThan(3000).containsOnly(SqlState.INSUFFICIENT_RESOURCES);
+    }
+
+    private List<Object> startReads(int readCount, IntFunction<ReadRequest> requests) {
+        return views.call(GATEWAY_NODE_ID, (client, onResult) -> {
+            List<Object> outcomes = new ArrayList<>();
+            PreparedRead read = client.prepare(ViewModel.SHAPE);
+            IntStream.range(0, readCount)
+                    .forEach(i -> read.read(
+                            requests.apply(i), SECONDS.toNanos(5), SimulatedViews.createCallback(outcomes::add)));
+            onResult.accept(outcomes);
+        });
     }
 
     @Test

@@ -24,6 +24,7 @@ final class PageScanner {
 
     private static final byte[] EMPTY = {};
 
+    private final BlockAccess access;
     private final RowCursor cursor;
     private final RowBatch batch;
     private final RowWriter rowWriter;
@@ -34,6 +35,7 @@ final class PageScanner {
     private int outputLimit;
 
     PageScanner(BlockAccess access) {
+        this.access = access;
         cursor = new RowCursor(access);
         batch = new RowBatch(access);
         rowWriter = new RowWriter(access, batch);
@@ -56,6 +58,9 @@ final class PageScanner {
         while (true) {
             boolean hasMore = fillBatch(program, cut);
             batch.joinLookups(program, tables, cut);
+            if (access.hasMissed()) {
+                return null;
+            }
 
             for (int row = 0; row < batch.size(); row++) {
                 if (!writeCopies(program, row, output)) {

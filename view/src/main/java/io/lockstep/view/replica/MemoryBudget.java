@@ -3,6 +3,7 @@ package io.lockstep.view.replica;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.LookupTable;
 import io.lockstep.view.table.VersionedTable;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,6 +23,8 @@ public final class MemoryBudget {
     private static final double MAX_DIRTY_SHARE = 0.35;
     private static final int EVICTION_ROUNDS_PER_PASS = 512;
     private static final int MAX_EVICTION_ROUNDS = 16;
+    /** A lookup bucket is about an eighth of a chunk, but costs as much to load again. */
+    private static final double BUCKET_CLOCK_SPEED = 0.125;
 
     private final long budgetBytes;
     private final Arena arena;
@@ -79,11 +82,13 @@ public final class MemoryBudget {
         return !isExhausted() || !(needsCheckpoint || writers.stream().anyMatch(ReplicaWriter::isWriting));
     }
 
-    /** Moves the CLOCK hands of all tables by the same share, which approximates one clock over all blocks. */
+    /** Moves the CLOCK hands of all tables together, which approximates one clock over all blocks. */
     private void evictRound(List<ReplicaWriter> writers) {
         for (ReplicaWriter writer : writers) {
             for (VersionedTable table : writer.getTables().listTables()) {
-                table.getBlocks().evict(1.0 / EVICTION_ROUNDS_PER_PASS);
+                table.getBlocks()
+                        .evict((table instanceof LookupTable && !isExhausted() ? BUCKET_CLOCK_SPEED : 1)
+                                / EVICTION_ROUNDS_PER_PASS);
             }
         }
         reclaimer.reclaim();

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockTable {
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
+    /** The CLOCK hand sets this bit of an address, which is even, and the next access clears it. */
+    private static final long UNREFERENCED = 1;
 
     /**
      * What a checkpoint writes for this table. The addresses stay allocated until {@link #finishCheckpoint}.
@@ -35,8 +37,6 @@ public final class BlockTable {
     private final LongArrayList replacedCapturedAddresses = new LongArrayList();
     private final LongArrayList obsoleteDiskIds = new LongArrayList();
     private volatile long[] slots = new long[4];
-    /** The CLOCK reference bits. Empty until the first eviction, which saves readers a cache miss. Updates may race. */
-    private volatile boolean[] isReferenced = {};
 
     private long[] diskIds = new long[4];
     private int idLimit;
@@ -52,11 +52,13 @@ public final class BlockTable {
 
     /** Returns the slot of {@code id} and records the access. Thread-safe. */
     long getSlot(int id) {
-        boolean[] references = isReferenced;
-        if (id < references.length && !references[id]) {
-            references[id] = true;
+        long[] current = slots;
+        long slot = (long) SLOTS.getAcquire(current, id);
+        if (slot > 0 && (slot & UNREFERENCED) != 0) {
+            SLOTS.compareAndSet(current, id, slot, slot - UNREFERENCED);
+            return slot - UNREFERENCED;
         }
-        return (long) SLOTS.getAcquire(slots, id);
+        return slot;
     }
 
     public int getIdLimit() {
@@ -79,7 +81,7 @@ public final class BlockTable {
     /** Returns the block with its content in memory, if the disk should hold the same bytes. */
     public @Nullable LoadedBlock findClean(int id) {
         return isEvictable(id)
-                ? new LoadedBlock(new DiskBlock(this, id, diskIds[id]), arena.copyBlock(slots[id]))
+                ? new LoadedBlock(new DiskBlock(this, id, diskIds[id]), arena.copyBlock(getAddress(id)))
                 : null;
     }
 
@@ -98,7 +100,7 @@ public final class BlockTable {
 
     /** Publishes new content for a block that is resident or new. */
     void replace(int id, byte[] block, int offset, int length) {
-        long previous = slots[id];
+        long previous = getAddress(id);
         SLOTS.setRelease(slots, id, arena.allocate(block, offset, length));
         if (previous > 0) {
             retire(id, previous);
@@ -110,7 +112,7 @@ public final class BlockTable {
 
     /** Removes a resident block. Readers that have already found its id still see its last content. */
     void remove(int id) {
-        retire(id, slots[id]);
+        retire(id, getAddress(id));
         dirtyIds.clear(id);
         removedIds.set(id);
         setDiskId(id, 0);
@@ -130,18 +132,16 @@ public final class BlockTable {
 
     /** Advances the CLOCK hand over a {@code share} of the blocks, and evicts the clean ones not accessed since its last pass. */
     public void evict(double share) {
-        if (isReferenced.length < idLimit) {
-            boolean[] grown = Arrays.copyOf(isReferenced, slots.length);
-            isReferenced = grown;
-        }
+
         for (pendingClockSteps += share * idLimit; pendingClockSteps >= 1; pendingClockSteps--) {
             clockHand = (clockHand + 1) % idLimit;
-            if (isReferenced[clockHand]) {
-                isReferenced[clockHand] = false;
-            } else if (isEvictable(clockHand)) {
-                long address = slots[clockHand];
-                SLOTS.setRelease(slots, clockHand, -diskIds[clockHand]);
-                retire(clockHand, address);
+            if (isEvictable(clockHand)) {
+                long address = getAddress(clockHand);
+                boolean isReferenced = slots[clockHand] == address;
+                SLOTS.setRelease(slots, clockHand, isReferenced ? address | UNREFERENCED : -diskIds[clockHand]);
+                if (!isReferenced) {
+                    retire(clockHand, address);
+                }
             }
         }
     }
@@ -151,7 +151,7 @@ public final class BlockTable {
         LongArrayList addresses = new LongArrayList(dirtyIds.cardinality());
         for (int id = dirtyIds.nextSetBit(0); id >= 0; id = dirtyIds.nextSetBit(id + 1)) {
             setDiskId(id, firstDiskId + addresses.size());
-            addresses.add(slots[id]);
+            addresses.add(getAddress(id));
         }
         var capture = new Capture(
                 Arrays.copyOf(diskIds, idLimit), firstDiskId, addresses.toLongArray(), obsoleteDiskIds.toLongArray());
@@ -175,7 +175,7 @@ public final class BlockTable {
         finishCheckpoint();
         for (int id = 0; id < idLimit; id++) {
             if (isEvictable(id) || dirtyIds.get(id)) {
-                retire(id, slots[id]);
+                retire(id, getAddress(id));
             }
         }
         idLimit = 0;
@@ -187,6 +187,10 @@ public final class BlockTable {
 
     boolean contains(int id) {
         return !removedIds.get(id);
+    }
+
+    private long getAddress(int id) {
+        return slots[id] & ~UNREFERENCED;
     }
 
     private boolean isEvictable(int id) {

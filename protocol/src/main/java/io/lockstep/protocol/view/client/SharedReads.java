@@ -4,9 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadCallback;
-import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
-import io.lockstep.sql.SqlError;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +38,8 @@ final class SharedReads {
     /** A direct-mapped cache. */
     private final @Nullable Result[] results = new Result[SLOT_COUNT];
 
+    private final @Nullable CoalescedRead[] latestReads = new CoalescedRead[SLOT_COUNT];
+
     SharedReads(ReplicaRouter router) {
         this.router = router;
     }
@@ -50,7 +50,7 @@ final class SharedReads {
         if (result == null
                 || query.request().isExactCut()
                 || result.page.cut() < query.request().cut()
-                || !isSameRange(result.query, query)) {
+                || !result.query.hasSameRows(query)) {
             return null;
         }
         result.isHot = true;
@@ -63,31 +63,23 @@ final class SharedReads {
     }
 
     Cancellable read(ViewQuery query, long timeoutNanos, ReadCallback callback) {
-        return RoutedRead.start(router, query, timeoutNanos, new ReadCallback() {
-            @Override
-            public void onPage(Page page) {
+        int slot = getSlot(query);
+        CoalescedRead read = latestReads[slot];
+        if (read == null || !read.canServe(query, router.loop.nowNanos() + timeoutNanos, MAX_AGE_NANOS)) {
+            read = new CoalescedRead(router, query, timeoutNanos, page -> {
                 if (!query.request().isExactCut() && page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
                     storeResult(new Result(query, page, router.loop.nowNanos()));
                 }
-                callback.onPage(page);
-            }
-
-            @Override
-            public void onError(SqlError error) {
-                callback.onError(error);
-            }
-
-            @Override
-            public void onDataflowRetired() {
-                callback.onDataflowRetired();
-            }
-        });
+            });
+            latestReads[slot] = read;
+        }
+        return read.join(callback);
     }
 
     private void storeResult(Result result) {
         int slot = getSlot(result.query);
         Result previous = results[slot];
-        if (previous != null && isSameRange(previous.query, result.query)) {
+        if (previous != null && previous.query.hasSameRows(result.query)) {
             result.isHot = previous.isHot;
         } else if (previous != null
                 && previous.isHot
@@ -102,17 +94,5 @@ final class SharedReads {
                 31 * Arrays.hashCode(query.shape())
                         + Arrays.hashCode(query.request().from()),
                 SLOT_COUNT);
-    }
-
-    private static boolean isSameRange(ViewQuery leftQuery, ViewQuery rightQuery) {
-        ReadRequest left = leftQuery.request();
-        ReadRequest right = rightQuery.request();
-        return Arrays.equals(left.from(), right.from())
-                && Arrays.equals(left.to(), right.to())
-                && left.partition() == right.partition()
-                && left.isReverse() == right.isReverse()
-                && left.offset() == right.offset()
-                && left.limit() == right.limit()
-                && Arrays.equals(leftQuery.shape(), rightQuery.shape());
     }
 }
