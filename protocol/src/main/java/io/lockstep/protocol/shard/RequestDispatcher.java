@@ -42,6 +42,7 @@ final class RequestDispatcher {
     private static final long RETRANSMIT_NANOS = MILLISECONDS.toNanos(500);
     private static final long MAX_RETRANSMIT_NANOS = SECONDS.toNanos(4);
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(10);
+    private static final long STALLED_AFTER_NANOS = SECONDS.toNanos(60);
 
     private record SentPlan(int nodeId, UUID planId) {}
 
@@ -89,6 +90,16 @@ final class RequestDispatcher {
                 List.copyOf(routes.values()).forEach(Route::checkTimeouts);
             });
         }
+    }
+
+    /** Returns how long to wait for a leader that is reachable but cannot commit, as when disks stall. */
+    private static long computeTimeoutNanos(Operation operation) {
+        if (operation instanceof Operation.Execute execute) {
+            return STALLED_AFTER_NANOS
+                    + execute.options().lockTimeoutNanos()
+                    + MILLISECONDS.toNanos(execute.options().waitTimeoutMillis());
+        }
+        return STALLED_AFTER_NANOS;
     }
 
     private static final class PendingRequest {
@@ -248,7 +259,8 @@ final class RequestDispatcher {
         }
 
         private void retransmitOrFail(PendingRequest request, long now) {
-            if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS) {
+            if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS
+                    || now - request.createdNanos > computeTimeoutNanos(request.operation)) {
                 pending.remove(request.sequence);
                 request.callback.accept(ShardResult.ofError(shardId, createUnavailableError(request)));
             } else if (leaderId != NO_LEADER && now - request.retransmitNanos >= 0) {
@@ -262,9 +274,9 @@ final class RequestDispatcher {
                     && execute.mode() == Operation.Mode.COMMIT) {
                 return new SqlError(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                        "shard " + shardId + " lost its leader; the transaction may or may not have committed");
+                        "shard " + shardId + " did not answer; the transaction may or may not have committed");
             }
-            return new SqlError(SqlState.CANNOT_CONNECT_NOW, "shard " + shardId + " has no reachable leader");
+            return new SqlError(SqlState.CANNOT_CONNECT_NOW, "shard " + shardId + " has no responsive leader");
         }
     }
 }

@@ -50,6 +50,7 @@ final class LeaderLog {
     void advanceCatalog(long version) {
         if (version > catalogVersion) {
             catalogVersion = version;
+            rows.onCatalogChanged();
             group.propose(EntryFormat.encodeCatalogVersion(version));
         }
     }

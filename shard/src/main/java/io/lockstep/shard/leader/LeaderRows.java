@@ -141,6 +141,10 @@ final class LeaderRows implements RowSource {
         }
     }
 
+    void onCatalogChanged() {
+        keyFilters.clear();
+    }
+
     void onWritten(long writtenIndex) {
         recentWrites.removeThrough(
                 writtenIndex, (key, version) -> addToCache(key, version.isUpdate() ? version.value() : null));

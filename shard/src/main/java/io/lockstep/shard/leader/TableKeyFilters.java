@@ -71,6 +71,12 @@ final class TableKeyFilters {
         }
     }
 
+    /** Discards all filters, which frees those of dropped tables. */
+    void clear() {
+        tables.forEach(this::discardFilter);
+        tables.clear();
+    }
+
     private void buildFilter(long storageId, TableState table) {
         long maxRowCount = Math.min(
                 table.insertionCount * SCANNED_ROWS_PER_INSERTION, computeFreeBytes() / KeyFilter.BYTES_PER_KEY);
