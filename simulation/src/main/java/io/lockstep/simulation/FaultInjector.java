@@ -46,6 +46,7 @@ public final class FaultInjector {
         OLD_DISK,
         EMPTY_DISK,
         CORRUPT_LOG,
+        CORRUPT_FILE,
         LOST_STATE_STORE,
         DISK_FAULT,
         ISOLATION,
@@ -97,6 +98,7 @@ public final class FaultInjector {
             case OLD_DISK -> loseStorage(node, () -> node.restoreStorage(simulation.drawElement(nodeImages)));
             case EMPTY_DISK -> loseStorage(node, () -> node.restoreStorage(StorageImage.EMPTY));
             case CORRUPT_LOG -> loseStorage(node, () -> node.disk().corruptRandomByte("wal"));
+            case CORRUPT_FILE -> loseStorage(node, () -> node.disk().corruptRandomByte(""));
             case LOST_STATE_STORE -> loseStorage(node, () -> deleteRandomStores(node.stateStores()));
             case DISK_FAULT -> node.injectDiskFault();
             case ISOLATION -> simulation.network().partition(List.of(node.nodeId()), nodeIds);

@@ -46,7 +46,7 @@ final class AdminClient {
         }
         finished = false;
         operationCount++;
-        switch (simulation.random().nextInt(9)) {
+        switch (simulation.random().nextInt(10)) {
             case 0, 1 -> createView(simulation.drawElement(ShopRelation.VIEWS).withName("view_" + operationCount));
             case 2 ->
                 executeLastStatement(simulation
@@ -62,6 +62,8 @@ final class AdminClient {
                 alterSystem(
                         List.of("view_partitions", "view_replicas", "projector_partitions", "projector_replicas"),
                         simulation.random().nextInt(1, 4));
+            case 7 ->
+                alterSystem(List.of("replication_factor"), simulation.random().nextInt(3, 6));
             default ->
                 alterSystem(
                         List.of("drain_node", "drain_node", "resume_node"),

@@ -42,6 +42,7 @@ final class SimulatedCluster {
     private final ClusterSettings settings;
     private ReplicationOptions replication;
     private final long heapBytes;
+    private final boolean hasDedicatedRoles;
     private final Map<Integer, Node> nodes = new HashMap<>();
 
     SimulatedCluster(Simulation simulation) {
@@ -62,6 +63,7 @@ final class SimulatedCluster {
         this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
         // The small heap makes every cache evict.
         this.heapBytes = simulation.drawElement(List.of(1 << 20, 32 << 20));
+        this.hasDedicatedRoles = nodeIds.size() > SEED_IDS.size() + 1 && simulation.drawBoolean(0.4);
         LOG.info("{} nodes of {} bytes, {}, {}", nodeIds.size(), heapBytes, settings, replication);
     }
 
@@ -71,6 +73,7 @@ final class SimulatedCluster {
         this.settings = settings;
         this.heapBytes = 32 << 20;
         this.replication = ReplicationOptions.forMemoryBudget(1 << 20);
+        this.hasDedicatedRoles = false;
     }
 
     Simulation simulation() {
@@ -106,11 +109,20 @@ final class SimulatedCluster {
         return responses.getFirst();
     }
 
+    private List<Role> listRoles(int nodeId) {
+        if (!hasDedicatedRoles) {
+            return List.of(Role.values());
+        }
+        return SEED_IDS.contains(nodeId)
+                ? List.of(Role.CONTROLLER, Role.SHARD, Role.GATEWAY)
+                : List.of(Role.PROJECTOR, Role.VIEW, Role.GATEWAY);
+    }
+
     void startNode(int nodeId) {
         SimulatedNode machine = simulation.node(nodeId);
         String host = "node" + nodeId + ".invalid";
         NodeDescriptor descriptor =
-                new NodeDescriptor(nodeId, List.of(Role.values()), host, host + ":1", host + ":2", host + ":3");
+                new NodeDescriptor(nodeId, listRoles(nodeId), host, host + ":1", host + ":2", host + ":3");
         NodeConfig config =
                 new NodeConfig(descriptor, SEED_IDS, nodeIds.size(), settings, Catalog.EMPTY, heapBytes, replication);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
