@@ -65,7 +65,7 @@ final class Directory {
     private void initializeCopies(int firstIndex, Directory source, int from, int to) {
         System.arraycopy(source.prefixes, from, prefixes, firstIndex, to - from);
         System.arraycopy(source.secondWords, from, secondWords, firstIndex, to - from);
-        if (isLeaf()) {
+        if (source.isLeaf()) {
             System.arraycopy(source.blockIds, from, blockIds, firstIndex, to - from);
         } else {
             System.arraycopy(source.children, from, children, firstIndex, to - from);
