@@ -8,8 +8,9 @@ public enum Service {
     CONTROLLER(0, 2),
     CLUSTER_FEED(0, 3),
     SHARD(0, 4),
-    PROJECTOR(1, 5),
-    VIEW(2, 6),
+    PROJECTOR(2, 5),
+    /** Lane 1, so that with two loops the two heaviest services, this one and the shards, get one each. */
+    VIEW(1, 6),
     /** Bound on every lane, so that forwarded reads use every event loop. */
     VIEW_READ(2, 7),
     GATEWAY(2, 8),

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final Duration JOIN_POLL_INTERVAL = Duration.ofMillis(20);
-    /** With this many loops, the log and the projector each get one that serves no clients. */
+    /** With this many loops, the log and the view writer each get one that serves no clients. */
     private static final int MIN_LOOPS_FOR_DEDICATED_LANES = 6;
 
     private NodeProcess() {}
@@ -76,7 +76,8 @@ public final class NodeProcess {
     private static List<Integer> selectClientLanes(ProcessConfig config) {
         boolean hasWritePath =
                 config.node().hasRole(Role.SHARD) || config.node().hasRole(Role.PROJECTOR);
-        int firstLane = hasWritePath && config.loopCount() >= MIN_LOOPS_FOR_DEDICATED_LANES ? Service.VIEW.lane() : 0;
+        int firstLane =
+                hasWritePath && config.loopCount() >= MIN_LOOPS_FOR_DEDICATED_LANES ? Service.PROJECTOR.lane() : 0;
         return IntStream.range(firstLane, config.loopCount()).boxed().toList();
     }
 

@@ -24,7 +24,7 @@ class RandomViewsIT {
     private static final Logger LOG = LoggerFactory.getLogger(RandomViewsIT.class);
     private static final int SEED_COUNT = Integer.getInteger("differential.seeds", 2);
     private static final long FIRST_SEED = Long.getLong("differential.firstSeed", 1);
-    private static final int NODE_COUNT = 3;
+    private static final int CLUSTER_SIZE = 3;
 
     @ParameterizedTest(name = "{0} projector partitions, {1} view partitions")
     @CsvSource({"1, 1, 0", "2, 3, 100000", "3, 2, 200000"})
@@ -34,7 +34,7 @@ class RandomViewsIT {
                     cluster,
                     FIRST_SEED + seedOffset,
                     SEED_COUNT,
-                    (databases, choices) -> databases.moveSessionTo(choices.drawInt(0, NODE_COUNT - 1)));
+                    (databases, choices) -> databases.moveSessionTo(choices.drawInt(0, CLUSTER_SIZE - 1)));
         }
     }
 
@@ -43,12 +43,12 @@ class RandomViewsIT {
         try (TestCluster cluster = startCluster(2, 2)) {
             runSeeds(cluster, FIRST_SEED + 300000, Math.ceilDiv(SEED_COUNT, 16), (databases, choices) -> {
                 if (choices.drawBoolean(0.25)) {
-                    for (int nodeId : choices.drawSubset(List.of(0, 1, 2), NODE_COUNT)) {
+                    for (int nodeId : choices.drawSubset(List.of(0, 1, 2), CLUSTER_SIZE)) {
                         cluster.killNode(nodeId);
                     }
                     cluster.startStoppedNodes();
                 }
-                databases.moveSessionTo(choices.drawInt(0, NODE_COUNT - 1));
+                databases.moveSessionTo(choices.drawInt(0, CLUSTER_SIZE - 1));
             });
         }
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  * {@code faults.nodes}, {@code faults.rounds}, {@code faults.rate} and {@code faults.seed} select a larger run.
  */
 class FaultIT {
-    private static final int NODE_COUNT = Integer.getInteger("faults.nodes", 3);
+    private static final int CLUSTER_SIZE = Integer.getInteger("faults.nodes", 3);
     private static final int ROUND_COUNT = Integer.getInteger("faults.rounds", 1);
     private static final int BACKGROUND_RATE = Integer.getInteger("faults.rate", 500);
     private static final long SEED = Long.getLong("faults.seed", 1);
@@ -34,9 +34,9 @@ class FaultIT {
     void keepsEveryPromiseUnderFaults() throws Exception {
         Path historyPath = Commands.PROJECT_ROOT.resolve("testing/target/fault-history-" + SEED + ".jsonl");
         try (TestCluster cluster = TestCluster.start(
-                "--nodes=" + NODE_COUNT,
+                "--nodes=" + CLUSTER_SIZE,
                 "--dead-node-timeout-seconds=" + FaultInjector.DEAD_NODE_TIMEOUT.toSeconds())) {
-            String url = cluster.getUrl(IntStream.range(0, NODE_COUNT).toArray());
+            String url = cluster.getUrl(IntStream.range(0, CLUSTER_SIZE).toArray());
             System.out.printf("Cluster in %s, history in %s%n", cluster.directory(), historyPath);
             Commands.runLockstep("bench", "load", "--url", url, "--customers=1000", "--best-seller-orders=10000")
                     .requireSuccess();
@@ -61,10 +61,10 @@ class FaultIT {
         try (HistoryRecorder recorder = new HistoryRecorder(DatabaseUrl.parse(url), historyPath, SEED);
                 BackgroundLoad load = new BackgroundLoad(url, BACKGROUND_RATE)) {
             recorder.createSchema();
-            recorder.startClients(4 * NODE_COUNT);
+            recorder.startClients(4 * CLUSTER_SIZE);
             recorder.startAdminClients();
             Random random = new Random(SEED);
-            FaultInjector injector = new FaultInjector(cluster, NODE_COUNT, random);
+            FaultInjector injector = new FaultInjector(cluster, CLUSTER_SIZE, random);
             for (int round = 0; round < ROUND_COUNT; round++) {
                 List<Fault> faults = Arrays.asList(Fault.values());
                 Collections.shuffle(faults, random);
