@@ -15,7 +15,6 @@ import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
-import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -120,9 +119,8 @@ public final class ShardHost implements AutoCloseable {
                         .ifPresentOrElse(
                                 replica -> replica.scans().scan(request, responder),
                                 () -> responder.accept(new ScanRefusal(false)));
-            case PinPositions(long[] terms, long[] indexes) ->
-                replicas.forEach(
-                        (shardId, replica) -> replica.scans().pin(new LogPosition(terms[shardId], indexes[shardId])));
+            case PinPositions request ->
+                replicas.values().forEach(replica -> replica.scans().pin(request));
             case StreamDemands(List<StreamDemand> demands) ->
                 demands.forEach(demand -> findReplica(demand.shardId())
                         .ifPresent(replica -> replica.stream().onDemand(sender, demand)));

@@ -41,8 +41,8 @@ public sealed interface ShardMessage extends Message {
     /** Refuses a scan, for good if the replica has {@code expired} the position. */
     record ScanRefusal(boolean expired) implements ShardMessage {}
 
-    /** Keeps the positions of a cut, indexed by shard, scannable on a node until {@link #LEASE_NANOS} pass. */
-    record PinPositions(long[] terms, long[] indexes) implements ShardMessage {
+    /** Keeps the positions of a cut, indexed by shard, scannable until released or for {@link #LEASE_NANOS}. */
+    record PinPositions(long holderId, long[] terms, long[] indexes, boolean released) implements ShardMessage {
         public static final long LEASE_NANOS = SECONDS.toNanos(30);
     }
 

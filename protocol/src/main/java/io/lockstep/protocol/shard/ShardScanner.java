@@ -83,26 +83,37 @@ public final class ShardScanner {
 
     /** Keeps {@code cut} scannable on every replica until cancelled. Without it a busy shard keeps a cut for seconds. */
     public Cancellable pin(Cut cut) {
-        PinRenewal renewal = new PinRenewal(new PinPositions(cut.terms(), cut.indexes()));
+        PinRenewal renewal = new PinRenewal(cut);
         renewal.renew();
-        return () -> renewal.timer.cancel();
+        return renewal::release;
     }
 
     private final class PinRenewal {
-        private final PinPositions message;
+        private final long holderId = loop.random().nextLong();
+        private final Cut cut;
         private Cancellable timer = Cancellable.NONE;
 
-        PinRenewal(PinPositions message) {
-            this.message = message;
+        PinRenewal(Cut cut) {
+            this.cut = cut;
         }
 
         void renew() {
+            broadcast(false);
+            timer = loop.schedule(PinPositions.LEASE_NANOS / 4, this::renew);
+        }
+
+        void release() {
+            timer.cancel();
+            broadcast(true);
+        }
+
+        private void broadcast(boolean released) {
             Set<Integer> nodeIds = new TreeSet<>();
-            for (int shardId = 0; shardId < message.indexes().length; shardId++) {
+            for (int shardId = 0; shardId < cut.shardCount(); shardId++) {
                 nodeIds.addAll(ReplicaLocator.listReplicas(cluster, shardId));
             }
+            PinPositions message = new PinPositions(holderId, cut.terms(), cut.indexes(), released);
             nodeIds.forEach(nodeId -> rpc.endpoint().send(Service.SHARD.addressOn(nodeId), message));
-            timer = loop.schedule(PinPositions.LEASE_NANOS / 4, this::renew);
         }
     }
 

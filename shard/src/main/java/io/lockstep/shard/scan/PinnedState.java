@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.protocol.shard.ScanPage;
+import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.replication.LogEntry;
@@ -20,7 +21,9 @@ import io.lockstep.storage.StateReader;
 import io.lockstep.storage.StateSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -41,18 +44,19 @@ final class PinnedState {
     private final NavigableMap<byte[], Optional<byte[]>> beforeImages = new TreeMap<>(Arrays::compareUnsigned);
 
     private final List<Runnable> deferredScans = new ArrayList<>();
+    private final Map<Long, Long> renewalNanosByHolderId = new HashMap<>();
     private @Nullable StateSnapshot snapshot;
-    private long undoBytes;
+
     private int runningScanCount;
     private boolean ready;
     private boolean closed;
-    long expiryNanos;
+    private long lastUseNanos;
 
     PinnedState(EventLoop loop, ShardStore store, UndoBudget budget) {
         this.loop = loop;
         this.store = store;
         this.budget = budget;
-        this.expiryNanos = loop.nowNanos();
+        this.lastUseNanos = loop.nowNanos();
     }
 
     /** Reconstructs the rows at {@code index}, which {@code state} has applied. */
@@ -75,16 +79,16 @@ final class PinnedState {
             return;
         }
         group.readEntries(fromIndex, toIndex, LOG_READ_BYTES, entries -> {
-            if (closed || entries.isEmpty() || budget.isExhausted()) {
+            if (closed || entries.isEmpty()) {
                 close();
                 return;
             }
             loop.runBlocking(
                     () -> addBeforeImages(shardId, entries),
                     byteCount -> {
-                        undoBytes += byteCount;
-                        budget.add(byteCount);
-                        releaseIfUnused();
+                        if (!closed) {
+                            budget.charge(this, byteCount);
+                        }
                         loadUndo(shardId, group, entries.getLast().index() + 1, toIndex);
                     },
                     store::haltOnFailure);
@@ -107,6 +111,7 @@ final class PinnedState {
     }
 
     void scan(ScanRequest request, Consumer<Message> responder) {
+        lastUseNanos = loop.nowNanos();
         if (closed || runningScanCount + deferredScans.size() >= MAX_ACTIVE_SCANS) {
             responder.accept(new ScanRefusal(closed));
         } else if (!ready) {
@@ -138,6 +143,25 @@ final class PinnedState {
         return new ScanPage(page.rows.toByteArray(), page.rowCount, page.nextKey);
     }
 
+    void hold(long holderId) {
+        renewalNanosByHolderId.put(holderId, loop.nowNanos());
+    }
+
+    void release(long holderId) {
+        renewalNanosByHolderId.remove(holderId);
+    }
+
+    boolean isHeld() {
+        renewalNanosByHolderId
+                .values()
+                .removeIf(renewalNanos -> loop.nowNanos() - renewalNanos > ShardMessage.PinPositions.LEASE_NANOS);
+        return !renewalNanosByHolderId.isEmpty();
+    }
+
+    long lastUseNanos() {
+        return lastUseNanos;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -148,6 +172,7 @@ final class PinnedState {
 
     void close() {
         closed = true;
+        budget.release(this);
         runDeferredScans();
         releaseIfUnused();
     }
@@ -159,13 +184,9 @@ final class PinnedState {
     }
 
     private void releaseIfUnused() {
-        if (closed && runningScanCount == 0) {
-            budget.add(-undoBytes);
-            undoBytes = 0;
-            if (snapshot != null) {
-                snapshot.close();
-                snapshot = null;
-            }
+        if (closed && runningScanCount == 0 && snapshot != null) {
+            snapshot.close();
+            snapshot = null;
         }
     }
 

@@ -16,6 +16,7 @@ import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
 /** Serves one replica's tables as of committed positions, and caches the pinned states between pages. */
 public final class ScanService {
     private static final int MAX_PIN_COUNT = 64;
-    private static final long PAGE_LEASE_NANOS = SECONDS.toNanos(10);
+    private static final long UNUSED_TIMEOUT_NANOS = SECONDS.toNanos(10);
     private static final long APPLY_POLL_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_APPLY_POLL_COUNT = 20;
 
@@ -59,16 +60,20 @@ public final class ScanService {
         awaitApplied(
                 new LogPosition(request.term(), request.index()),
                 MAX_APPLY_POLL_COUNT,
-                () -> leasePin(request.index(), PAGE_LEASE_NANOS).scan(request, responder),
+                () -> getOrLoadPin(request.index()).scan(request, responder),
                 () -> responder.accept(new ScanRefusal(false)));
     }
 
-    public void pin(LogPosition position) {
-        if (position.index() > 0) {
+    public void pin(PinPositions request) {
+        int shardId = state.get().shardId();
+        LogPosition position = new LogPosition(request.terms()[shardId], request.indexes()[shardId]);
+        if (request.released()) {
+            Optional.ofNullable(pinsByIndex.get(position.index())).ifPresent(pin -> pin.release(request.holderId()));
+        } else if (position.index() > 0) {
             awaitApplied(
                     position,
                     MAX_APPLY_POLL_COUNT,
-                    () -> leasePin(position.index(), PinPositions.LEASE_NANOS),
+                    () -> getOrLoadPin(position.index()).hold(request.holderId()),
                     () -> {});
         }
     }
@@ -89,27 +94,27 @@ public final class ScanService {
         }
     }
 
-    private PinnedState leasePin(long index, long leaseNanos) {
+    private PinnedState getOrLoadPin(long index) {
         PinnedState pin = pinsByIndex.get(index);
         if (pin == null || pin.isClosed()) {
+            pinsByIndex.values().removeIf(PinnedState::isClosed);
             if (pinsByIndex.size() >= MAX_PIN_COUNT) {
                 pinsByIndex.values().stream()
                         .filter(PinnedState::isIdle)
-                        .min(Comparator.comparingLong(idle -> idle.expiryNanos))
+                        .min(Comparator.comparing(PinnedState::isHeld).thenComparingLong(PinnedState::lastUseNanos))
                         .ifPresent(PinnedState::close);
-                pinsByIndex.values().removeIf(PinnedState::isClosed);
             }
             pin = new PinnedState(loop, store, budget);
             pinsByIndex.put(index, pin);
             pin.load(index, state.get(), group, writer);
         }
-        pin.expiryNanos = Math.max(pin.expiryNanos, loop.nowNanos() + leaseNanos);
+
         return pin;
     }
 
     public void removeExpiredPins() {
         for (PinnedState pin : pinsByIndex.values()) {
-            if (pin.isIdle() && loop.nowNanos() - pin.expiryNanos > 0) {
+            if (pin.isIdle() && !pin.isHeld() && loop.nowNanos() - pin.lastUseNanos() > UNUSED_TIMEOUT_NANOS) {
                 pin.close();
             }
         }

@@ -1,0 +1,63 @@
+package io.lockstep.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.RowBatch;
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.storage.KeyCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ScanPinTest {
+    private final ShardCluster cluster =
+            new ShardCluster(4, "CREATE TABLE items (owner bigint, id bigint, PRIMARY KEY (owner, id))");
+    private final int storageId = cluster.getStorageId("items");
+
+    @Test
+    void scansRecentCutAfterOldCutsExhaustUndoBudget() {
+        List<Cut> oldCuts =
+                LongStream.range(0, 12).mapToObj(this::insertAndAwaitCut).toList();
+        insertRows(1000, 10_000);
+        oldCuts.forEach(cluster.scanner::pin);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        Cut recentCut = insertAndAwaitCut(12);
+        insertAndAwaitCut(13);
+        assertThat(cluster.scan(recentCut, storageId)).hasSize(10_013);
+    }
+
+    @Test
+    void keepsHeldPinWhileManyOthersComeAndGo() {
+        Cut heldCut = insertAndAwaitCut(0);
+        cluster.scanner.pin(heldCut);
+        cluster.awaitCut();
+        // The before images of these rows exceed the undo budget, so an evicted pin could not be reconstructed.
+        LongStream.range(1, 15).forEach(batch -> insertRows(batch * 10_000, 10_000));
+        for (long id = 1; id < 100; id++) {
+            Cancellable pin = cluster.scanner.pin(insertAndAwaitCut(id));
+            cluster.awaitCut();
+            pin.cancel();
+        }
+        assertThat(cluster.scan(heldCut, storageId)).hasSize(1);
+    }
+
+    private Cut insertAndAwaitCut(long id) {
+        cluster.commit(1, "INSERT INTO items VALUES (1, " + id + ")");
+        return cluster.awaitCut();
+    }
+
+    private void insertRows(long firstId, int rowCount) {
+        RowBatch batch = new RowBatch();
+        LongStream.range(firstId, firstId + rowCount)
+                .forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
+        ShardPlan insert = cluster.prepare("INSERT INTO items VALUES (1, $1)").plan();
+        ShardResult result = cluster.await(
+                callback -> cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
+        assertThat(result.committed()).isTrue();
+        cluster.simulation.runFor(Duration.ofMillis(300));
+    }
+}
