@@ -2,6 +2,7 @@ package io.lockstep.gateway;
 
 import io.lockstep.gateway.frontend.ClientRegistry;
 import io.lockstep.gateway.frontend.LaneBackend;
+import io.lockstep.gateway.session.BulkWritePacer;
 import io.lockstep.gateway.session.CutWaiters;
 import io.lockstep.gateway.session.GatewayMetrics;
 import io.lockstep.gateway.session.Lane;
@@ -102,6 +103,7 @@ public final class Gateway {
 
     private Lane createLane(int lane) {
         EventLoop loop = runtime.loop(lane);
+        ViewClient views = viewClients.apply(lane);
         return new Lane(
                 runtime,
                 lane,
@@ -110,10 +112,11 @@ public final class Gateway {
                 new ControllerClient(runtime, lane, cluster),
                 new ShardClient(runtime, lane, cluster),
                 new ShardScanner(runtime, lane, cluster),
-                viewClients.apply(lane),
+                views,
                 new AuditClient(runtime, lane, cluster),
                 new CutWaiters(cluster, loop),
                 new TokenReporter(),
+                new BulkWritePacer(loop, cluster, views),
                 resources);
     }
 }

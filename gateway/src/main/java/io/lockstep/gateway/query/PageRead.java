@@ -89,10 +89,7 @@ public final class PageRead {
                 : null;
         if (earlyPage != null) {
             return session.cancellation()
-                    .<Void>start(done -> {
-                        Futures.addCallback(earlyPage, _ -> done.complete(null));
-                        return Cancellable.NONE;
-                    })
+                    .awaitCompletion(earlyPage)
                     .thenCompose(_ -> Futures.hasSucceeded(earlyPage)
                             ? new Pager(session, read, null).run(earlyPage.resultNow())
                             : readRange(session, index, read, parameters, null));

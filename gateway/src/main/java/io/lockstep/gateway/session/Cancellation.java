@@ -55,6 +55,14 @@ public final class Cancellation {
         });
     }
 
+    /** Waits until {@code future} has succeeded or failed. A cancellation ends the wait, but not the future. */
+    public CompletableFuture<Void> awaitCompletion(CompletableFuture<?> future) {
+        return start(done -> {
+            Futures.addCallback(future, _ -> done.complete(null));
+            return Cancellable.NONE;
+        });
+    }
+
     /** Runs {@code listener} on a cancellation before {@code future} completes, and returns the same outcome. */
     public <T> CompletableFuture<T> addListener(CompletableFuture<T> future, Runnable listener) {
         listeners.add(listener);

@@ -22,4 +22,5 @@ public record Lane(
         AuditClient audits,
         CutWaiters cutWaiters,
         TokenReporter tokenReporter,
+        BulkWritePacer bulkWritePacer,
         NodeResources resources) {}

@@ -53,8 +53,19 @@ public final class SchemaChanges {
                     .withHint("Commit the schema change first.");
         }
         // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
-        CompletableFuture<Void> earlierWrites =
-                session.settings().isPerKey() ? session.transaction().commitWritesEarly() : Futures.DONE;
+        if (!session.settings().isPerKey()
+                && followsRowChanges
+                && before.tables().stream()
+                        .anyMatch(table ->
+                                table.revision() != after.getTable(table.id()).revision())) {
+            throw new SqlException(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "cannot access a changed relation after a write and an ALTER TABLE in the same transaction block")
+                    .withHint("Move the ALTER TABLE before the first write, or SET lockstep.atomicity = 'per_key'.");
+        }
+        CompletableFuture<Void> earlierWrites = session.settings().isPerKey() && followsRowChanges
+                ? session.transaction().commitWritesEarly()
+                : Futures.DONE;
         return earlierWrites
                 .thenCompose(_ -> publish())
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));

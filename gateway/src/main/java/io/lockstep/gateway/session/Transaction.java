@@ -43,7 +43,7 @@ public final class Transaction {
     private @Nullable WriteSet writes;
     private @Nullable SchemaChanges schemaChanges;
     private @Nullable Snapshot snapshot;
-    private long bulkRowCount;
+    private boolean hasCommittedEarly;
 
     Transaction(Session session) {
         this.session = session;
@@ -166,9 +166,9 @@ public final class Transaction {
         }
     }
 
-    /** Records rows that a bulk write has committed ahead of this transaction. */
-    public void recordBulkRows(long rowCount) {
-        bulkRowCount += rowCount;
+    /** Records that rows were committed ahead of this transaction, so that a rollback warns about them. */
+    public void recordEarlyCommit() {
+        hasCommittedEarly = true;
     }
 
     public boolean isQueueFull() {
@@ -183,7 +183,7 @@ public final class Transaction {
     /** Commits the writes so far and continues, before an operation that cannot be part of them. */
     public CompletableFuture<Void> commitWritesEarly() {
         savepoints.clear();
-        return writes == null ? Futures.DONE : commitWrites(writes);
+        return writes == null ? Futures.DONE : commitWrites(writes).thenRun(this::recordEarlyCommit);
     }
 
     public CompletableFuture<Void> commit() {
@@ -215,9 +215,10 @@ public final class Transaction {
         if (writes != null) {
             writes.rollBackTo(NO_KEYS);
         }
-        if (bulkRowCount > 0) {
+        if (hasCommittedEarly) {
             session.sendWarning(
-                    SqlState.WARNING, bulkRowCount + " rows stay committed, because lockstep.atomicity is per_key");
+                    SqlState.WARNING,
+                    "rows of this transaction stay committed, because a bulk write or a schema change committed them early");
         }
         return schemaChanges == null ? finish(false) : schemaChanges.rollBack().thenCompose(_ -> finish(false));
     }
@@ -336,7 +337,7 @@ public final class Transaction {
         writes = null;
         schemaChanges = null;
         snapshot = null;
-        bulkRowCount = 0;
+        hasCommittedEarly = false;
         return session.releaseTransactionLocks();
     }
 

@@ -117,7 +117,7 @@ final class BulkWriter {
             if (!busyShards.get(batch.shardId)) {
                 batches.remove();
                 busyShards.set(batch.shardId);
-                sendBatch(batch, 1);
+                Futures.addCallback(awaitViews(), _ -> sendBatch(batch, 1));
             }
         }
     }
@@ -167,5 +167,10 @@ final class BulkWriter {
     private static boolean isRetryable(SqlError failure) {
         return failure.sqlState().equals(SqlState.SERIALIZATION_FAILURE)
                 || failure.sqlState().equals(SqlState.INSUFFICIENT_RESOURCES);
+    }
+
+    private CompletableFuture<Void> awaitViews() {
+        return session.cancellation()
+                .awaitCompletion(session.lane().bulkWritePacer().awaitViews(write.tableId()));
     }
 }

@@ -83,6 +83,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return ShardPlan.ofWrite(catalog, rebound.plan());
     }
 
+    int tableId() {
+        return command.plan().tableId();
+    }
+
     ShardPlan shardPlan() {
         return shardPlan;
     }

@@ -68,7 +68,7 @@ final class RowWriter {
             return CompletableFuture.completedFuture(new WriteOutcome(calls, 0));
         }
         return bulk.finish().thenCompose(_ -> session.token().awaitVisibility()).thenApply(_ -> {
-            session.transaction().recordBulkRows(bulk.committedRowCount());
+            session.transaction().recordEarlyCommit();
             return new WriteOutcome(List.of(), bulk.committedRowCount());
         });
     }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the fragments of a COPY data stream into rows. Time and memory are linear in the size of a row. */
 public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDecoder {
-    public static final int MAX_ROW_BYTES = 8 << 20;
+    /** The largest stored row must fit, even as hexadecimal bytea. */
+    public static final int MAX_ROW_BYTES = 40 << 20;
 
     final String tableName;
     final List<ResultColumn> columns;

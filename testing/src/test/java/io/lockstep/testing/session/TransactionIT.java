@@ -174,4 +174,14 @@ class TransactionIT extends TwoSessionFixture {
                 .isEqualTo("2");
         second.assertFails("42P01", "SELECT * FROM legacy");
     }
+
+    @Test
+    void writesOnBothSidesOfAnAlterTableAreRefusedAsNotRetryable() throws Exception {
+        first.execute(
+                "BEGIN",
+                bind("UPDATE accounts SET balance = 1 WHERE id = @"),
+                "ALTER TABLE accounts ADD COLUMN level int");
+
+        first.assertFails("25001", bind("UPDATE accounts SET level = 1 WHERE id = @"));
+    }
 }

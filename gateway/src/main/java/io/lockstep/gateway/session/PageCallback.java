@@ -1,4 +1,4 @@
-package io.lockstep.gateway.query;
+package io.lockstep.gateway.session;
 
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
@@ -7,7 +7,7 @@ import io.lockstep.sql.SqlError;
 import java.util.function.Consumer;
 
 /** Passes the outcome of a view read to a pair of consumers. A retired dataflow makes the statement plan again. */
-record PageCallback(Consumer<Page> pageConsumer, Consumer<SqlError> errorConsumer) implements ReadCallback {
+public record PageCallback(Consumer<Page> pageConsumer, Consumer<SqlError> errorConsumer) implements ReadCallback {
     @Override
     public void onPage(Page page) {
         pageConsumer.accept(page);

@@ -1,0 +1,2 @@
+/** Connects authenticated protocol connections to sessions. */
+package io.lockstep.gateway.frontend;

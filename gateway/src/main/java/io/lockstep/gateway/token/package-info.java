@@ -1,0 +1,2 @@
+/** The session token and its text format. */
+package io.lockstep.gateway.token;
