@@ -35,20 +35,13 @@ public final class Arena {
     private static final int EXACT_BIN_LIMIT = 4096;
 
     private static final int SUBDIVISION_BITS = 3;
-    private static final int SIZES_PER_POWER_OF_TWO = 16;
-    /** About the sum of all cacheable sizes, so that the cached regions never exceed one slab. */
-    private static final int SLAB_BYTES_PER_CACHED_REGION = 128 << 10;
-
-    private static final int MAX_CACHED_REGIONS = 64;
+    
     /** Leaves room for the array header, so that a slab fills whole collector regions. */
     private static final int ARRAY_HEADER_BYTES = 32;
 
     private final int slabCapacity;
     private final long[] binHeads = new long[getBin(Integer.MAX_VALUE) + 1];
-    /** Recently freed regions by bin, not coalesced. Reusing one touches only memory that is still in the CPU cache. */
-    private final LongArrayList[] cachedRegions = new LongArrayList[EXACT_BIN_LIMIT / ALIGNMENT];
-
-    private final int maxCachedRegions;
+    
     private final BitSet nonEmptyBins = new BitSet();
     private final BitSet usedSlabs = new BitSet();
     private volatile byte[][] slabs = new byte[16][];
@@ -58,8 +51,7 @@ public final class Arena {
     /** Creates an arena that grows by {@code slabBytes}, a power of two. A larger block gets a slab of its own. */
     public Arena(int slabBytes) {
         slabCapacity = slabBytes - ARRAY_HEADER_BYTES - ALIGNMENT;
-        maxCachedRegions = Math.min(MAX_CACHED_REGIONS, slabBytes / SLAB_BYTES_PER_CACHED_REGION);
-        Arrays.setAll(cachedRegions, _ -> new LongArrayList());
+        
     }
 
     public byte[] getSlab(long address) {
@@ -94,9 +86,7 @@ public final class Arena {
     /** Copies a range of {@code source} into a new block and returns its address. */
     public long allocate(byte[] source, int offset, int length) {
         int size = roundUpToBin(Math.max(MIN_REGION_BYTES, length + HEADER_BYTES));
-        long address = size < EXACT_BIN_LIMIT && !cachedRegions[getBin(size)].isEmpty()
-                ? takeCachedRegion(size)
-                : carveRegion(size);
+        long address = carveRegion(size);
         allocatedBytes += getSize(address);
         byte[] slab = getSlab(address);
         INTS.set(slab, getOffset(address) - Integer.BYTES, length);
@@ -109,36 +99,7 @@ public final class Arena {
         checkState((getHeader(address) & IS_FREE) == 0, "block %s is already free", address);
         int size = getSize(address);
         allocatedBytes -= size;
-        if (size >= EXACT_BIN_LIMIT
-                || size != roundUpToBin(size)
-                || cachedRegions[getBin(size)].size() >= maxCachedRegions) {
-            coalesce(address);
-        } else {
-            cachedRegions[getBin(size)].push(address);
-        }
-    }
-
-    private long takeCachedRegion(int size) {
-        return cachedRegions[getBin(size)].popLong();
-    }
-
-    private long carveRegion(int size) {
-        long address = takeFreeRegion(size);
-        int regionSize = getSize(address);
-        if (regionSize - size >= MIN_REGION_BYTES) {
-            setHeader(address, size);
-            addFreeRegion(address + size, regionSize - size);
-        } else {
-            setHeader(address, regionSize);
-            setHeader(address + regionSize, getHeader(address + regionSize) & ~IS_PREVIOUS_FREE);
-        }
-        return address;
-    }
-
-    private void coalesce(long address) {
-        int header = getHeader(address);
-        long start = address;
-        int size = getSize(address);
+        int header = getHeader(address); long start = address;
         if ((getHeader(address + size) & IS_FREE) != 0) {
             size += unlink(address + size);
         }
@@ -154,7 +115,20 @@ public final class Arena {
         }
     }
 
-    private long takeFreeRegion(int size) {
+    private long carveRegion(int size) {
+    long address = takeFreeRegion(size);
+    int regionSize = getSize(address);
+    if (regionSize - size >= MIN_REGION_BYTES) {
+        setHeader(address, size);
+        addFreeRegion(address + size, regionSize - size);
+    } else {
+        setHeader(address, regionSize);
+        setHeader(address + regionSize, getHeader(address + regionSize) & ~IS_PREVIOUS_FREE);
+    }
+    return address;
+}
+
+private long takeFreeRegion(int size) {
         int bin = nonEmptyBins.nextSetBit(getBin(size));
         if (bin < 0) {
             return addSlab(Math.max(size, slabCapacity));
@@ -225,8 +199,7 @@ public final class Arena {
 
     /** Returns the smallest size of a bin, so that a freed region can serve the next request of the same size. */
     private static int roundUpToBin(int size) {
-        // Few distinct sizes make it likely that a cached region fits.
-        int width = Math.max(1 << getBinWidthShift(size), Integer.highestOneBit(size) / SIZES_PER_POWER_OF_TWO);
+        int width = 1 << getBinWidthShift(size);
         return (size + width - 1) & -width;
     }
 
