@@ -24,6 +24,12 @@ final class RocksStateStore implements StateStore {
     private final String name;
     private final RocksDB database;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    /**
+     * Only for batches without range deletions. Under concurrent writes RocksDB uses one hint for the skip list of keys
+     * and for that of range deletions, which links keys into the wrong list and loses them.
+     */
+    private final WriteOptions hintedWriteOptions = new WriteOptions().setDisableWAL(true);
+
     private final ReadOptions readOptions = new ReadOptions();
     /** A native call on a closed handle would crash the process, so closing excludes all other calls. */
     private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
@@ -34,7 +40,7 @@ final class RocksStateStore implements StateStore {
         this.name = name;
         this.database = database;
         // The keys of a sorted batch are then inserted without a skip list search from the top.
-        writeOptions.setMemtableInsertHintPerBatch(true);
+        hintedWriteOptions.setMemtableInsertHintPerBatch(true);
     }
 
     @Override
@@ -104,6 +110,7 @@ final class RocksStateStore implements StateStore {
             closed = true;
             database.close();
             writeOptions.close();
+            hintedWriteOptions.close();
             readOptions.close();
         } finally {
             closeLock.writeLock().unlock();
@@ -154,6 +161,7 @@ final class RocksStateStore implements StateStore {
 
         private final ByteWriter output = new ByteWriter(1024);
         private int recordCount;
+        private boolean hasRangeDeletion;
 
         SerializedBatch() {
             output.setSize(Long.BYTES + Integer.BYTES);
@@ -173,6 +181,7 @@ final class RocksStateStore implements StateStore {
         @Override
         public void deleteRange(byte[] from, byte[] to) {
             if (Arrays.compareUnsigned(from, to) < 0) {
+                hasRangeDeletion = true;
                 startRecord(TYPE_RANGE_DELETION, from);
                 output.writeLengthPrefixed(to);
             }
@@ -193,7 +202,7 @@ final class RocksStateStore implements StateStore {
         public void write() {
             output.setInt(Long.BYTES, Integer.reverseBytes(recordCount));
             try (WriteBatch batch = new WriteBatch(output.toByteArray())) {
-                runNative(() -> database.write(writeOptions, batch));
+                runNative(() -> database.write(hasRangeDeletion ? writeOptions : hintedWriteOptions, batch));
             }
         }
     }

@@ -2,7 +2,6 @@ package io.lockstep.view.memory;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -35,13 +34,13 @@ public final class Arena {
     private static final int EXACT_BIN_LIMIT = 4096;
 
     private static final int SUBDIVISION_BITS = 3;
-    
+
     /** Leaves room for the array header, so that a slab fills whole collector regions. */
     private static final int ARRAY_HEADER_BYTES = 32;
 
     private final int slabCapacity;
     private final long[] binHeads = new long[getBin(Integer.MAX_VALUE) + 1];
-    
+
     private final BitSet nonEmptyBins = new BitSet();
     private final BitSet usedSlabs = new BitSet();
     private volatile byte[][] slabs = new byte[16][];
@@ -51,7 +50,6 @@ public final class Arena {
     /** Creates an arena that grows by {@code slabBytes}, a power of two. A larger block gets a slab of its own. */
     public Arena(int slabBytes) {
         slabCapacity = slabBytes - ARRAY_HEADER_BYTES - ALIGNMENT;
-        
     }
 
     public byte[] getSlab(long address) {
@@ -99,7 +97,8 @@ public final class Arena {
         checkState((getHeader(address) & IS_FREE) == 0, "block %s is already free", address);
         int size = getSize(address);
         allocatedBytes -= size;
-        int header = getHeader(address); long start = address;
+        int header = getHeader(address);
+        long start = address;
         if ((getHeader(address + size) & IS_FREE) != 0) {
             size += unlink(address + size);
         }
@@ -116,19 +115,19 @@ public final class Arena {
     }
 
     private long carveRegion(int size) {
-    long address = takeFreeRegion(size);
-    int regionSize = getSize(address);
-    if (regionSize - size >= MIN_REGION_BYTES) {
-        setHeader(address, size);
-        addFreeRegion(address + size, regionSize - size);
-    } else {
-        setHeader(address, regionSize);
-        setHeader(address + regionSize, getHeader(address + regionSize) & ~IS_PREVIOUS_FREE);
+        long address = takeFreeRegion(size);
+        int regionSize = getSize(address);
+        if (regionSize - size >= MIN_REGION_BYTES) {
+            setHeader(address, size);
+            addFreeRegion(address + size, regionSize - size);
+        } else {
+            setHeader(address, regionSize);
+            setHeader(address + regionSize, getHeader(address + regionSize) & ~IS_PREVIOUS_FREE);
+        }
+        return address;
     }
-    return address;
-}
 
-private long takeFreeRegion(int size) {
+    private long takeFreeRegion(int size) {
         int bin = nonEmptyBins.nextSetBit(getBin(size));
         if (bin < 0) {
             return addSlab(Math.max(size, slabCapacity));
