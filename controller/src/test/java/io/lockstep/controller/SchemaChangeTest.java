@@ -1,5 +1,6 @@
 package io.lockstep.controller;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,13 +13,17 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Dataflow.State;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class SchemaChangeTest {
@@ -76,6 +81,36 @@ class SchemaChangeTest {
                 .filteredOn(dataflow -> dataflow.activeFromCut() == swapCut)
                 .extracting(dataflow -> dataflow.definition().relationName())
                 .containsExactly("renamed", "outer");
+    }
+
+    @Test
+    void crashRevertsOnlyAnUnconfirmedConstraint() {
+        UUID confirmedId = addTentativeCheck("confirmed");
+        cluster.awaitValue(cluster.<Boolean>startCall(
+                3,
+                (client, onValue, onError) -> client.confirmChange(confirmedId, () -> onValue.accept(true), onError)));
+        addTentativeCheck("unconfirmed");
+        cluster.runUntil(() -> getCurrentTable().checks().size() == 2);
+
+        cluster.crashNode(3);
+        cluster.startNode(3);
+        cluster.awaitStable();
+
+        cluster.runUntil(() -> getCurrentTable().checks().size() == 1);
+        assertThat(getCurrentTable().checks().getFirst().name()).isEqualTo("confirmed");
+    }
+
+    @Test
+    void revertKeepsAConcurrentAlteration() {
+        UUID changeId = addTentativeCheck("reverted");
+        cluster.awaitValue(cluster.startChange(defineCheck("concurrent")));
+
+        Result<Long> revert = cluster.startCall(
+                3, (client, onValue, onError) -> client.revertChange(changeId, onValue::accept, onError));
+
+        assertThat(cluster.awaitError(revert).sqlState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+        cluster.runUntil(() -> getCurrentTable().checks().size() == 1);
+        assertThat(getCurrentTable().checks().getFirst().name()).isEqualTo("concurrent");
     }
 
     @Test
@@ -150,5 +185,38 @@ class SchemaChangeTest {
 
     private Dataflow getOnlyDataflow(State state) {
         return Iterables.getOnlyElement(cluster.listDataflows(state));
+    }
+
+    private UUID addTentativeCheck(String name) {
+        UUID changeId = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+        CatalogChange change = defineCheck(name);
+        cluster.awaitValue(cluster.<Long>startCall(
+                3,
+                (client, onValue, onError) ->
+                        client.changeCatalogTentatively(changeId, change, null, onValue::accept, onError)));
+        return changeId;
+    }
+
+    private CatalogChange defineCheck(String name) {
+        Table current = getCurrentTable();
+        List<CheckConstraint> checks = new ArrayList<>(current.checks());
+        checks.add(new CheckConstraint(name, Expressions.TRUE));
+        return new CatalogChange.AlterTable(
+                new Table(
+                        current.id(),
+                        current.storageId(),
+                        current.revision(),
+                        current.name(),
+                        current.columns(),
+                        current.primaryKeyName(),
+                        current.primaryKey(),
+                        checks,
+                        List.of(),
+                        List.of()),
+                List.of());
+    }
+
+    private Table getCurrentTable() {
+        return cluster.getMetadata().catalog().getTable(table.id());
     }
 }

@@ -20,8 +20,10 @@ class InteractiveTransactionTest {
     private static final String INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING total";
     private static final String SELECT = "SELECT total FROM counters WHERE id = 1";
 
-    private final ShardCluster cluster =
-            new ShardCluster(2, "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint)");
+    private final ShardCluster cluster = new ShardCluster(
+            2,
+            "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint)",
+            "CREATE TABLE history (id bigint PRIMARY KEY)");
     private final ShardTransaction transaction = cluster.client.begin(KEY);
 
     @BeforeEach
@@ -64,6 +66,25 @@ class InteractiveTransactionTest {
         assertThat(execute(INCREMENT).error()).isNull();
         assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[1]");
         assertThat(commit().error().sqlState()).isEqualTo("40001");
+    }
+
+    @Test
+    void idleTransactionSurvivesAWaiterOnUnrelatedTables() {
+        cluster.commit(1, "INSERT INTO history VALUES (1)");
+
+        assertThat(ShardCluster.formatRows(execute(INCREMENT))).containsExactly("[2]");
+        assertThat(incrementWithLockTimeout().error().sqlState()).isEqualTo("55P03");
+        assertThat(commit().committed()).isTrue();
+        assertThat(cluster.query(1, SELECT)).containsExactly("[2]");
+    }
+
+    @Test
+    void suspendedTransactionFailsAfterAWriteToItsTable() {
+        cluster.commit(1, "INSERT INTO history VALUES (1)");
+        cluster.commit(1, "UPDATE counters SET total = 10 WHERE id = 1");
+
+        assertThat(commit().error().sqlState()).isEqualTo("40001");
+        assertThat(cluster.query(1, SELECT)).containsExactly("[10]");
     }
 
     @Test

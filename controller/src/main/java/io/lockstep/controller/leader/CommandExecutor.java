@@ -24,18 +24,21 @@ final class CommandExecutor {
     private final BuildCoordinator builds;
     private final DataflowPlacer placer;
     private final SessionResources sessions;
+    private final TentativeChanges tentativeChanges;
 
     CommandExecutor(
             Draft draft,
             CutChain committedCuts,
             BuildCoordinator builds,
             DataflowPlacer placer,
-            SessionResources sessions) {
+            SessionResources sessions,
+            TentativeChanges tentativeChanges) {
         this.draft = draft;
         this.committedCuts = committedCuts;
         this.builds = builds;
         this.placer = placer;
         this.sessions = sessions;
+        this.tentativeChanges = tentativeChanges;
     }
 
     void execute(int nodeId, UUID requestId, ControllerCommand command) {
@@ -47,6 +50,10 @@ final class CommandExecutor {
             switch (command) {
                 case ControllerCommand.ChangeCatalog request ->
                     builds.startChange(requestId, request.change(), request.expectedNextId());
+                case ControllerCommand.ChangeCatalogTentatively request ->
+                    tentativeChanges.startChange(nodeId, requestId, request);
+                case ControllerCommand.RevertChange(UUID changeId) ->
+                    tentativeChanges.revertChange(requestId, changeId);
                 case ControllerCommand.Rebuild(int relationId) -> builds.startRelationRebuild(requestId, relationId);
                 default -> draft.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
             }
@@ -74,6 +81,7 @@ final class CommandExecutor {
 
     private void applyEffect(int nodeId, ControllerCommand command) {
         switch (command) {
+            case ControllerCommand.ConfirmChange(UUID changeId) -> tentativeChanges.confirmChange(changeId);
             case ControllerCommand.Cancel(UUID requestId) -> builds.cancel(requestId);
             case ControllerCommand.AlterSystem(String name, String value) ->
                 SystemAlteration.apply(draft.metadata(), name, value);

@@ -43,6 +43,7 @@ public final class ControllerLeader {
     private final GroupTracker groups;
     private final SessionResources sessions;
     private final BuildCoordinator builds;
+    private final TentativeChanges tentativeChanges;
     private final DataflowSupervisor supervisor;
     private final RetentionPolicy retention;
     private final CommandExecutor commands;
@@ -65,7 +66,8 @@ public final class ControllerLeader {
         builds = new BuildCoordinator(draft, placer, health);
         supervisor = new DataflowSupervisor(draft, builds, placer, health);
         retention = new RetentionPolicy(draft, committed.cuts(), nodes);
-        commands = new CommandExecutor(draft, committed.cuts(), builds, placer, sessions);
+        tentativeChanges = new TentativeChanges(draft, builds, sessions);
+        commands = new CommandExecutor(draft, committed.cuts(), builds, placer, sessions, tentativeChanges);
         responses = new CommandResponses(draft, nodes);
         freshCuts = new FreshCutRounds(rpc, draft);
         queries = new StatusQueries(committed, nodes);
@@ -145,6 +147,7 @@ public final class ControllerLeader {
     private void runMaintenance() {
         groups.updatePlacement();
         sessions.releaseOrphans();
+        tentativeChanges.revertOrphans();
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
         draft.recordViewLag(MILLISECONDS.toNanos(queries.computeCommonLagMillis()));

@@ -76,12 +76,14 @@ final class SessionResources {
     }
 
     void releaseOrphans() {
-        release(owner -> {
-            ClusterNode node = draft.metadata().findNode(owner.nodeId());
-            return node == null
-                    || node.incarnation() != owner.incarnation()
-                    || nodes.getSilenceNanos(owner.nodeId()) > OWNER_TIMEOUT_NANOS;
-        });
+        release(this::isOrphaned);
+    }
+
+    boolean isOrphaned(Session owner) {
+        ClusterNode node = draft.metadata().findNode(owner.nodeId());
+        return node == null
+                || node.incarnation() != owner.incarnation()
+                || nodes.getSilenceNanos(owner.nodeId()) > OWNER_TIMEOUT_NANOS;
     }
 
     private static void checkLimit(int count, int limit, String resource) {

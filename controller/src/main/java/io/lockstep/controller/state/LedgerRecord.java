@@ -3,6 +3,7 @@ package io.lockstep.controller.state;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import java.util.List;
 import java.util.UUID;
@@ -44,6 +45,9 @@ public sealed interface LedgerRecord {
             return new Build(key, change, firstObjectId, rebuiltIndexIds, ids, newRestartCount);
         }
     }
+
+    /** A schema change, with request id {@code key}, whose new constraints {@code owner} is still checking. */
+    record TentativeChange(UUID key, Session owner, Catalog before, Catalog after) implements LedgerRecord {}
 
     /** The next unused value of the sequence with id {@code key}, or of {@link #DATAFLOW_IDS}. */
     record Counter(Integer key, long nextValue) implements LedgerRecord {

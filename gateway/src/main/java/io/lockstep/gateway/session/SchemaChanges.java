@@ -1,9 +1,11 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.session.SchemaPublisher.Validation;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogUndo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The DDL of a transaction block. It is applied to a private catalog, and published as one change at COMMIT. A
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * compensate for it.
  */
 public final class SchemaChanges {
-    /** A check of the existing rows, and the change to apply if it fails after the constraint was published. */
-    public record Validation(Supplier<CompletableFuture<Void>> check, CatalogChange undo) {}
-
     private record Step(CatalogChange change, List<Validation> validations, Catalog before, Catalog after) {}
 
     private final Session session;
@@ -49,7 +47,7 @@ public final class SchemaChanges {
         if (!CatalogUndo.isReversible(before, after)) {
             throw new SqlException(
                             SqlState.ACTIVE_SQL_TRANSACTION,
-                            "cannot access a changed relation after DROP or TRUNCATE in the same transaction block")
+                            "cannot access a changed relation after DROP, TRUNCATE or a type change in the same transaction block")
                     .withHint("Commit the schema change first.");
         }
         // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
@@ -69,28 +67,6 @@ public final class SchemaChanges {
         return earlierWrites
                 .thenCompose(_ -> publish())
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
-    }
-
-    /**
-     * Applies one change to the cluster, and checks the existing rows against its constraints.
-     *
-     * @param base the catalog from which {@code change} has predicted the ids of its new objects, if it has
-     */
-    public static CompletableFuture<Void> apply(
-            Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
-        return Futures.forEach(validations, validation -> validation.check.get())
-                .thenCompose(_ -> base == null
-                        ? submit(session, change)
-                        : session.changeSchema((onEffective, onError) ->
-                                session.lane().controller().changeCatalog(change, base, onEffective, onError)))
-                .thenCompose(_ -> Futures.call(() -> Futures.forEach(validations, validation -> validation.check.get()))
-                        .exceptionallyCompose(failure -> {
-                            session.cancellation().reset();
-                            CatalogChange undo = new CatalogChange.Batch(validations.reversed().stream()
-                                    .map(Validation::undo)
-                                    .toList());
-                            return submit(session, undo).thenCompose(_ -> CompletableFuture.failedFuture(failure));
-                        }));
     }
 
     int size() {
@@ -151,9 +127,11 @@ public final class SchemaChanges {
         session.cancellation().reset();
         return Futures.forEach(
                         compensations,
-                        undo -> submit(
+                        undo -> Futures.call(() -> SchemaPublisher.publish(
                                 session,
-                                undo.apply(session.lane().cluster().metadata().catalog())))
+                                undo.apply(session.lane().cluster().metadata().catalog()),
+                                null,
+                                List.of())))
                 .exceptionally(failure -> {
                     session.sendWarning(
                             SqlState.WARNING,
@@ -171,7 +149,7 @@ public final class SchemaChanges {
 
         CatalogChange change =
                 new CatalogChange.Batch(batch.stream().map(Step::change).toList());
-        return apply(
+        return SchemaPublisher.publish(
                         session,
                         change,
                         batch.getFirst().before,
@@ -179,11 +157,6 @@ public final class SchemaChanges {
                                 .flatMap(step -> step.validations.stream())
                                 .toList())
                 .thenRun(() -> publishedCount += batch.size());
-    }
-
-    private static CompletableFuture<Void> submit(Session session, CatalogChange change) {
-        return session.changeSchema(
-                (onEffective, onError) -> session.lane().controller().changeCatalog(change, onEffective, onError));
     }
 
     private static CompletableFuture<Void> runAfterPartialCommit(

@@ -2,9 +2,10 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.session.Futures;
-import io.lockstep.gateway.session.SchemaChanges;
+import io.lockstep.gateway.session.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.ScramVerifier;
@@ -23,7 +24,6 @@ import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** The statements that the controller applies: schema changes, rebuilds, users and cluster settings. */
 final class AdminCommands {
@@ -36,11 +36,8 @@ final class AdminCommands {
             return Futures.DONE;
         }
         validateViews(change);
-        List<SchemaChanges.Validation> validations = Stream.ofNullable(ddl.validation())
-                .map(validation -> new SchemaChanges.Validation(
-                        () -> Futures.forEach(validation.checks(), check -> checkRows(session, check)),
-                        validation.undo()))
-                .toList();
+        List<SchemaPublisher.Validation> validations =
+                Lists.transform(ddl.rowChecks(), check -> () -> checkRows(session, check));
         Transaction transaction = session.transaction();
         if (transaction.isInBlock()) {
             transaction.getSchemaChanges().add(catalog, change, validations);
@@ -48,7 +45,7 @@ final class AdminCommands {
         }
         return transaction
                 .commitWritesEarly()
-                .thenCompose(_ -> SchemaChanges.apply(session, change, null, validations));
+                .thenCompose(_ -> SchemaPublisher.publish(session, change, null, validations));
     }
 
     static CompletableFuture<Void> refreshView(Session session, int viewId) {
@@ -82,7 +79,7 @@ final class AdminCommands {
                         requireNonNull(verifier),
                         Objects.requireNonNullElse(user.privilege(), Privilege.READ))
                 : new CatalogChange.AlterUser(user.name(), verifier, user.privilege());
-        return changeSchema(session, catalog, new Command.Ddl(change, List.of(), null));
+        return changeSchema(session, catalog, new Command.Ddl(change, List.of(), List.of()));
     }
 
     static CompletableFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {

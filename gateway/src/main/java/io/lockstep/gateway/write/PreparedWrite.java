@@ -10,6 +10,7 @@ import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
@@ -37,6 +38,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     private final Command.Write command;
     private final Function<Catalog, Command.Write> rebinder;
+    private final Table table;
     private final long catalogVersion;
     private final ShardPlan shardPlan;
     private final Evaluator shardKey;
@@ -47,6 +49,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     public PreparedWrite(Catalog catalog, Command.Write command, Function<Catalog, Command.Write> rebinder) {
         this.command = command;
         this.rebinder = rebinder;
+        table = catalog.getTable(command.plan().tableId());
         catalogVersion = catalog.version();
         shardPlan = ShardPlan.ofWrite(catalog, command.plan());
         shardKey = ExpressionCompiler.compile(command.plan().shardKey());
@@ -97,6 +100,11 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     boolean returnsRows() {
         return !command.plan().returning().isEmpty();
+    }
+
+    @Nullable
+    UpsertKeys createUpsertKeys() {
+        return UpsertKeys.create(table, command.plan());
     }
 
     /** Returns the statement's parameters, then {@code sourceRow}, then a slot for each computed parameter. */

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.write;
 
 import io.lockstep.gateway.query.RowSources;
+import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
@@ -34,6 +35,7 @@ final class RowWriter {
     private final int maxBufferedRows;
     private final List<KeyedRow> buffer = new ArrayList<>();
     private final List<ShardCall> calls = new ArrayList<>();
+    private final @Nullable UpsertKeys upsertKeys;
     private long bufferedBytes;
     private @Nullable BulkWriter bulkWriter;
 
@@ -41,6 +43,7 @@ final class RowWriter {
         this.session = session;
         this.write = write;
         this.parameters = parameters;
+        this.upsertKeys = write.createUpsertKeys();
         this.allowsBulk = session.settings().isPerKey() && !write.returnsRows();
         this.maxBufferedRows =
                 allowsBulk && !session.transaction().isInBlock() ? AUTOCOMMIT_BUFFER_ROWS : BLOCK_BUFFER_ROWS;
@@ -81,6 +84,9 @@ final class RowWriter {
     }
 
     private CompletableFuture<Void> routeRow(Object[] allParameters) {
+        if (upsertKeys != null) {
+            upsertKeys.addKey(new StatementContext(session, allParameters));
+        }
         ByteKey shardKey = write.evaluateShardKey(session, allParameters);
         Object[] values = parameters.length == 0
                 ? allParameters

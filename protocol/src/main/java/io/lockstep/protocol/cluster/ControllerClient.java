@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the controller from one event loop, retrying across leader changes. Exactly one callback runs, on that loop.
@@ -58,6 +59,41 @@ public final class ControllerClient {
     public Cancellable changeCatalog(
             CatalogChange change, Catalog base, LongConsumer onEffective, Consumer<SqlError> onError) {
         return execute(new ControllerCommand.ChangeCatalog(change, base.nextId()), onEffective, onError);
+    }
+
+    /**
+     * Like {@link #changeCatalog}, for constraints that the existing rows have yet to be checked against. The controller
+     * reverts the change if this node restarts or is down for 30 seconds before {@link #confirmChange}.
+     */
+    public Cancellable changeCatalogTentatively(
+            UUID changeId,
+            CatalogChange change,
+            @Nullable Catalog base,
+            LongConsumer onEffective,
+            Consumer<SqlError> onError) {
+        return execute(
+                changeId,
+                new ControllerCommand.ChangeCatalogTentatively(change, base == null ? null : base.nextId()),
+                onEffective,
+                onError);
+    }
+
+    /** Makes a tentative change permanent. Fails with 08007 if the controller has already reverted it. */
+    public void confirmChange(UUID changeId, Runnable onDone, Consumer<SqlError> onError) {
+        execute(new ControllerCommand.ConfirmChange(changeId), _ -> onDone.run(), onError);
+    }
+
+    /**
+     * Cancels or reverts a tentative change, unless it is confirmed. Fails with 55000 if only its constraints could be
+     * removed. After a failure with 08007, it retries in the background.
+     */
+    public void revertChange(UUID changeId, LongConsumer onEffective, Consumer<SqlError> onError) {
+        execute(new ControllerCommand.RevertChange(changeId), onEffective, error -> {
+            if (error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {
+                revertChange(changeId, _ -> {}, _ -> {});
+            }
+            onError.accept(error);
+        });
     }
 
     /** Rebuilds every dataflow of a view or table online. Completes and cancels like {@link #changeCatalog}. */
@@ -155,7 +191,11 @@ public final class ControllerClient {
     }
 
     private Cancellable execute(ControllerCommand command, LongConsumer onValue, Consumer<SqlError> onError) {
-        UUID requestId = new UUID(loop.random().nextLong(), loop.random().nextLong());
+        return execute(new UUID(loop.random().nextLong(), loop.random().nextLong()), command, onValue, onError);
+    }
+
+    private Cancellable execute(
+            UUID requestId, ControllerCommand command, LongConsumer onValue, Consumer<SqlError> onError) {
         Call call = new Call(
                 new ControllerMessage.Execute(requestId, command), TIMEOUT_NANOS, unwrapValue(onValue), onError);
         call.send();

@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ControllerCommand {
     record ChangeCatalog(CatalogChange change, @Nullable Integer expectedNextId) implements ControllerCommand {}
 
+    record ChangeCatalogTentatively(
+            CatalogChange change, @Nullable Integer expectedNextId) implements ControllerCommand {}
+
+    record ConfirmChange(UUID changeId) implements ControllerCommand {}
+
+    record RevertChange(UUID changeId) implements ControllerCommand {}
+
     record Rebuild(int relationId) implements ControllerCommand {}
 
     record Cancel(UUID requestId) implements ControllerCommand {}

@@ -2,9 +2,12 @@ package io.lockstep.shard.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import java.util.Collections;
 
 /** A {@link ShardPlan} ready to run. {@link #run} may be called from any thread. */
 public final class CompiledPlan {
@@ -28,6 +31,12 @@ public final class CompiledPlan {
 
     public long catalogVersion() {
         return definition.catalogVersion();
+    }
+
+    /** Returns whether both plans may access one table, directly or through foreign keys. */
+    public boolean sharesTableWith(CompiledPlan other) {
+        return !Collections.disjoint(
+                Lists.transform(definition.tables(), Table::id), Lists.transform(other.definition.tables(), Table::id));
     }
 
     /**

@@ -3,7 +3,6 @@ package io.lockstep.shard.execution;
 import com.google.common.collect.ObjectArrays;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.plan.WritePlan;
@@ -94,9 +93,7 @@ final class WriteRunner implements CompiledPlan.Runner {
             TableRow proposed = table.createRow(Evaluator.evaluateAll(values, NO_ROW, context), context);
             TableRow existing = findConflict(proposed, onConflict.arbiterId(), context);
             if (updates && !context.markUpserted((existing == null ? proposed : existing).key()) && existing != null) {
-                throw new SqlException(
-                        SqlState.CARDINALITY_VIOLATION,
-                        "ON CONFLICT DO UPDATE command cannot affect row a second time");
+                throw new SqlException(OnConflict.DUPLICATE_ROW);
             }
             if (existing == null) {
                 write(null, proposed, context, writer);

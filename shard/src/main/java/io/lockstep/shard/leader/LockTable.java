@@ -23,6 +23,18 @@ final class LockTable {
             Arrays.setAll(keys, index -> new ByteKey(shardKeys.get(index)));
         }
 
+        List<ByteKey> getKeys() {
+            return Arrays.asList(keys);
+        }
+
+        ByteKey getFirstKey() {
+            return keys[0];
+        }
+
+        boolean isHeld() {
+            return heldCount == keys.length;
+        }
+
         boolean isWaiting() {
             return onGranted != null;
         }

@@ -3,6 +3,8 @@ package io.lockstep.shard.leader;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardMessage;
@@ -15,6 +17,7 @@ import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +68,9 @@ final class TransactionManager {
     private final LockTable locks = new LockTable();
     private final Map<TransactionId, Transaction> openTransactions = new LinkedHashMap<>();
 
+    /** Idle transactions that have given up their lock, by shard key. They can resume until their tables are used under that key. */
+    private final SetMultimap<ByteKey, Transaction> suspendedTransactions = LinkedHashMultimap.create();
+
     TransactionManager(
             int shardId, LeaderServices services, LeaderLog log, BiConsumer<ActiveRequest, ShardResult> responder) {
         this.shardId = shardId;
@@ -90,7 +96,12 @@ final class TransactionManager {
             responder.accept(request, ShardResult.ofError(shardId, TRANSACTION_LOST));
         } else {
             transaction.writeSet.rollbackTo(Math.max(0, operation.keptStatementCount()));
-            new Step(request, operation, plans, transaction).runStatements();
+            Step step = new Step(request, operation, plans, transaction);
+            if (transaction.claim.isHeld()) {
+                step.runStatements();
+            } else {
+                step.acquireLocks();
+            }
         }
     }
 
@@ -102,14 +113,33 @@ final class TransactionManager {
         responder.accept(request, new ShardResult(shardId, 0, false, List.of(), null));
     }
 
-    /** An idle transaction keeps its lock for long only while nobody waits for it. */
+    /**
+     * An idle transaction keeps its lock for long only while nobody waits for it. The waiter may be another connection
+     * of the same client that writes unrelated tables, so losing the lock does not abort the transaction yet.
+     */
     void abortIdleTransactions() {
         long now = services.loop.nowNanos();
         for (Transaction transaction : List.copyOf(openTransactions.values())) {
-            long timeoutNanos =
-                    locks.countWaiters(transaction.claim) > 0 ? CONTENDED_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS;
-            if (transaction.runningStep == null && now - transaction.idleSinceNanos > timeoutNanos) {
+            long idleNanos = transaction.runningStep == null ? now - transaction.idleSinceNanos : 0;
+            if (idleNanos > IDLE_TIMEOUT_NANOS) {
                 end(transaction);
+            } else if (idleNanos > CONTENDED_IDLE_TIMEOUT_NANOS
+                    && transaction.claim.isHeld()
+                    && locks.countWaiters(transaction.claim) > 0) {
+                suspendedTransactions.put(transaction.claim.getFirstKey(), transaction);
+                locks.release(transaction.claim);
+            }
+        }
+    }
+
+    /** Aborts the suspended transactions whose reads or writes {@code lockOwner} may invalidate with {@code plans}. */
+    private void abortSuspendedConflicts(Transaction lockOwner, List<CompiledPlan> plans) {
+        for (ByteKey key : lockOwner.claim.getKeys()) {
+            suspendedTransactions.remove(key, lockOwner);
+            for (Transaction suspended : List.copyOf(suspendedTransactions.get(key))) {
+                if (suspended.usedPlans.stream().anyMatch(used -> plans.stream().anyMatch(used::sharesTableWith))) {
+                    abort(suspended, TRANSACTION_LOST);
+                }
             }
         }
     }
@@ -127,6 +157,7 @@ final class TransactionManager {
         transaction.runningStep = null;
         if (transaction.id != null) {
             openTransactions.remove(transaction.id);
+            suspendedTransactions.remove(transaction.claim.getFirstKey(), transaction);
         }
         setReservedBytes(transaction, 0);
         locks.release(transaction.claim);
@@ -191,6 +222,9 @@ final class TransactionManager {
 
         void runStatements() {
             lockTimer.cancel();
+            if (!suspendedTransactions.isEmpty()) {
+                abortSuspendedConflicts(transaction, plans);
+            }
             for (CompiledPlan plan : plans) {
                 log.advanceCatalog(plan.catalogVersion());
             }

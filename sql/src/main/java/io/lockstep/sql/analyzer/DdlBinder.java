@@ -239,10 +239,10 @@ final class DdlBinder {
     }
 
     private static Command createCommand(CatalogChange change) {
-        return new Command.Ddl(change, List.of(), null);
+        return new Command.Ddl(change, List.of(), List.of());
     }
 
     private static Command createSkip(String reason) {
-        return new Command.Ddl(null, List.of(reason + ", skipping"), null);
+        return new Command.Ddl(null, List.of(reason + ", skipping"), List.of());
     }
 }

@@ -159,6 +159,6 @@ final class DropBinder {
         return new Command.Ddl(
                 changes.isEmpty() ? null : changes.size() == 1 ? changes.getFirst() : new CatalogChange.Batch(changes),
                 notices,
-                null);
+                List.of());
     }
 }

@@ -77,18 +77,11 @@ final class TableDraft {
                 ? toChange()
                 : new CatalogChange.Batch(Stream.concat(precedingChanges.stream(), Stream.of(toChange()))
                         .toList());
-        return new Command.Ddl(
-                change, notices, rowChecks.isEmpty() ? null : new Command.Validation(rowChecks, createUndo()));
-    }
-
-    private CatalogChange createUndo() {
-        if (!toTable().getVisibleColumns().containsAll(original.getVisibleColumns())) {
+        if (!rowChecks.isEmpty() && !toTable().getVisibleColumns().containsAll(original.getVisibleColumns())) {
             throw SqlException.unsupported("dropping a column and adding a constraint in one statement")
                     .withHint("Use two ALTER TABLE statements.");
         }
-        TableDraft undo = new TableDraft(original);
-        columns.stream().skip(original.columns().size()).forEach(added -> undo.columns.add(added.markDropped()));
-        return new CatalogChange.AlterTable(undo.toTable(original.revision() + 1), List.of());
+        return new Command.Ddl(change, notices, List.copyOf(rowChecks));
     }
 
     int getColumn(String columnName) {

@@ -75,7 +75,7 @@ final class SessionStatementParser {
     private static Command decodeRestore(String base64) {
         try {
             Catalog saved = Codec.of(Catalog.class).decode(Base64.getDecoder().decode(base64));
-            return new Command.Ddl(new CatalogChange.Restore(saved), List.of(), null);
+            return new Command.Ddl(new CatalogChange.Restore(saved), List.of(), List.of());
         } catch (IllegalArgumentException | CodecException e) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE, "restore_catalog is not an encoded catalog: " + e.getMessage());

@@ -55,18 +55,9 @@ public sealed interface Command
      * A schema change.
      *
      * @param change null if IF [NOT] EXISTS left nothing to do
-     * @param validation how to check the existing rows against new constraints, if there are any
+     * @param rowChecks the checks of new constraints, to run before the change and again once the shards enforce it
      */
-    record Ddl(
-            @Nullable CatalogChange change,
-            List<String> notices,
-            @Nullable Validation validation) implements Command {}
-
-    /**
-     * Checks to run before a change, and again once the shards enforce it, for the rows written in between. If the
-     * second run fails, {@code undo} must be applied.
-     */
-    record Validation(List<RowCheck> checks, CatalogChange undo) {}
+    record Ddl(@Nullable CatalogChange change, List<String> notices, List<RowCheck> rowChecks) implements Command {}
 
     /** Fails with {@code error} if {@code violations} returns a row. */
     record RowCheck(Plan violations, SqlError error) {}

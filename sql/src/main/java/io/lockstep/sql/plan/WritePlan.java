@@ -1,5 +1,7 @@
 package io.lockstep.sql.plan;
 
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,5 +65,7 @@ public sealed interface WritePlan {
     record OnConflict(int arbiterId, List<Assignment> assignments, Expression condition) {
         public static final int ANY_CONSTRAINT = -1;
         public static final int PRIMARY_KEY = 0;
+        public static final SqlError DUPLICATE_ROW = new SqlError(
+                SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
     }
 }

@@ -20,6 +20,8 @@ final class FlywayIT {
         Files.writeString(directory.resolve("V1__tables.sql"), """
                 CREATE TABLE products (id bigserial PRIMARY KEY, name varchar(40) NOT NULL);
                 CREATE INDEX ON products (name);
+                CREATE TABLE shops (id integer PRIMARY KEY);
+                INSERT INTO shops VALUES (1);
                 """);
         Files.writeString(directory.resolve("V2__seed.sql"), """
                 SET lockstep.atomicity = 'per_key';
@@ -27,8 +29,8 @@ final class FlywayIT {
                 ALTER TABLE products ADD COLUMN price integer NOT NULL DEFAULT 5;
                 UPDATE products SET price = 7 WHERE name = 'cup';
                 """);
-        // Before COMMIT, Flyway's second connection would insert history row 2 and wait for the lock of product 2.
-        Files.writeString(directory.resolve("V2__seed.sql.conf"), "executeInTransaction=false");
+
+        // Flyway inserts history row n on a second connection while migration n holds the lock of shard key value n.
         try (TestCluster cluster = TestCluster.start("--shards", "8")) {
             Supplier<Flyway> flyway = () -> Flyway.configure()
                     .dataSource(cluster.getJdbcUrl(0), null, null)

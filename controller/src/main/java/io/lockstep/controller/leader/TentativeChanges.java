@@ -1,0 +1,107 @@
+package io.lockstep.controller.leader;
+
+import io.lockstep.controller.leader.dataflow.BuildCoordinator;
+import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.state.LedgerRecord.Outcome;
+import io.lockstep.controller.state.LedgerRecord.TentativeChange;
+import io.lockstep.protocol.cluster.ControllerCommand;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogUndo;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Schema changes whose new constraints a gateway is still checking against the existing rows. They are reverted if that
+ * gateway disappears, so that no unchecked constraint remains in the catalog.
+ */
+final class TentativeChanges {
+    private static final Logger LOG = LoggerFactory.getLogger(TentativeChanges.class);
+
+    private final Draft draft;
+    private final BuildCoordinator builds;
+    private final SessionResources sessions;
+
+    TentativeChanges(Draft draft, BuildCoordinator builds, SessionResources sessions) {
+        this.draft = draft;
+        this.builds = builds;
+        this.sessions = sessions;
+    }
+
+    void startChange(int nodeId, UUID changeId, ControllerCommand.ChangeCatalogTentatively request) {
+        Catalog before = draft.metadata().catalog();
+        TentativeChange change = new TentativeChange(
+                changeId, sessions.identifySession(nodeId, 0), before, before.apply(request.change()));
+        builds.startChange(changeId, request.change(), request.expectedNextId());
+        draft.put(change);
+    }
+
+    void confirmChange(UUID changeId) {
+        TentativeChange change = draft.ledger().find(TentativeChange.class, changeId);
+        if (change == null) {
+            throw new SqlException(
+                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                    "the new constraints were removed, because this node was unreachable while it checked them");
+        }
+        draft.remove(change);
+    }
+
+    /** Starts the reversal, and leaves its outcome under {@code requestId}. */
+    void revertChange(UUID requestId, UUID changeId) {
+        Outcome outcome = draft.ledger().find(Outcome.class, changeId);
+        boolean hasTakenEffect = draft.ledger().find(LedgerRecord.Build.class, changeId) == null
+                && (outcome == null || outcome.error() == null);
+        TentativeChange change = draft.ledger().find(TentativeChange.class, changeId);
+        boolean isComplete = true;
+        if (change != null && hasTakenEffect) {
+            isComplete = startUndo(requestId, change);
+        } else {
+            builds.cancel(changeId);
+            draft.recordOutcome(new Outcome(requestId, draft.latestCut().number(), null, null));
+        }
+        if (change != null) {
+            draft.remove(change);
+        }
+        if (!isComplete) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "only the new constraints could be removed");
+        }
+    }
+
+    void revertOrphans() {
+        for (TentativeChange change : draft.ledger().list(TentativeChange.class)) {
+            if (sessions.isOrphaned(change.owner())) {
+                LOG.warn(
+                        "Reverting a schema change whose constraints node {} did not finish checking",
+                        change.owner().nodeId());
+                try {
+                    revertChange(createRequestId(), change.key());
+                } catch (SqlException e) {
+                    LOG.warn("The schema change was not fully reverted: {}", e.getMessage());
+                }
+            }
+        }
+    }
+
+    /** Returns false if it removes only the constraints, because the rest is irreversible or others have built on it. */
+    private boolean startUndo(UUID requestId, TentativeChange change) {
+        Catalog current = draft.metadata().catalog();
+        if (CatalogUndo.isReversible(change.before(), change.after())) {
+            try {
+                builds.startChange(requestId, CatalogUndo.createUndo(change.before(), change.after(), current), null);
+                return true;
+            } catch (SqlException e) {
+                LOG.info("Cannot undo schema change {}: {}", change.key(), e.getMessage());
+            }
+        }
+        builds.startChange(
+                createRequestId(), CatalogUndo.createConstraintRemoval(change.before(), change.after(), current), null);
+        return false;
+    }
+
+    private UUID createRequestId() {
+        return new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
+    }
+}

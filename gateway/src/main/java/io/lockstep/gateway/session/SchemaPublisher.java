@@ -1,0 +1,82 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.protocol.cluster.ControllerClient;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one schema change to the cluster. The existing rows are checked against its new constraints twice: before the
+ * change, and again once the shards enforce it, for the rows written in between.
+ */
+public final class SchemaPublisher {
+    /** Fails if an existing row violates a new constraint. */
+    public interface Validation {
+        CompletableFuture<Void> checkRows();
+    }
+
+    private SchemaPublisher() {}
+
+    /**
+     * Publishes {@code change}.
+     *
+     * @param base the catalog from which {@code change} has predicted the ids of its new objects, if it has
+     */
+    public static CompletableFuture<Void> publish(
+            Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
+        ControllerClient controller = session.lane().controller();
+        if (validations.isEmpty()) {
+            return session.changeSchema((onEffective, onError) -> base == null
+                    ? controller.changeCatalog(change, onEffective, onError)
+                    : controller.changeCatalog(change, base, onEffective, onError));
+        }
+        return Futures.forEach(validations, Validation::checkRows)
+                .thenCompose(_ -> publishTentatively(session, change, base, validations));
+    }
+
+    private static CompletableFuture<Void> publishTentatively(
+            Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
+        ControllerClient controller = session.lane().controller();
+        RandomGenerator random = session.lane().loop().random();
+        UUID changeId = new UUID(random.nextLong(), random.nextLong());
+        return session.changeSchema((onEffective, onError) ->
+                        controller.changeCatalogTentatively(changeId, change, base, onEffective, onError))
+                .thenCompose(_ -> Futures.forEach(validations, Validation::checkRows))
+                .thenCompose(_ -> {
+                    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+                    controller.confirmChange(
+                            changeId, () -> confirmation.complete(null), Futures.failing(confirmation));
+                    return confirmation;
+                })
+                .exceptionallyCompose(failure -> revert(session, changeId, Futures.toSqlError(failure)));
+    }
+
+    /** Reverts the change even if the statement is cancelled, and then fails with {@code cause}. */
+    private static CompletableFuture<Void> revert(Session session, UUID changeId, SqlError cause) {
+        CompletableFuture<Long> effectiveCut = new CompletableFuture<>();
+        session.lane()
+                .controller()
+                .revertChange(
+                        changeId,
+                        effectiveCut::complete,
+                        error -> effectiveCut.completeExceptionally(new SqlException(
+                                error.sqlState().equals(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+                                        ? PartialCommits.describe(
+                                                cause, "the schema changes other than the new constraints")
+                                        : PartialCommits.chooseError(cause, error))));
+        return effectiveCut.thenCompose(cutNumber -> {
+            session.cancellation().reset();
+            session.token().addCut(cutNumber);
+            return session.token().awaitNode().handle((_, _) -> {
+                throw new SqlException(cause);
+            });
+        });
+    }
+}

@@ -1,0 +1,70 @@
+package io.lockstep.gateway.write;
+
+import com.google.common.hash.Hashing;
+import io.lockstep.gateway.query.StatementContext;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.storage.KeyCodec;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds duplicate input rows of one ON CONFLICT DO UPDATE. A shard sees only the duplicates within one request, and a
+ * statement may take many.
+ */
+final class UpsertKeys {
+    /** The set then takes 32 MiB, and two distinct keys have equal hashes in one such statement of 4 million. */
+    private static final int MAX_ROW_COUNT = 3_000_000;
+
+    private static final Object[] NO_ROW = {};
+
+    private final Evaluator[] keyColumns;
+    private final LongOpenHashSet keyHashes = new LongOpenHashSet();
+
+    private UpsertKeys(List<Expression> keyColumns) {
+        this.keyColumns = ExpressionCompiler.compileAll(keyColumns);
+    }
+
+    /** Returns null unless {@code plan} is an upsert whose conflict key is determined by its parameters. */
+    static @Nullable UpsertKeys create(Table table, WritePlan plan) {
+        if (!(plan instanceof WritePlan.Insert insert)
+                || insert.onConflict() == null
+                || insert.onConflict().assignments().isEmpty()) {
+            return null;
+        }
+        int arbiterId = insert.onConflict().arbiterId();
+        List<Integer> ordinals = table.localIndexes().stream()
+                .filter(index -> index.id() == arbiterId)
+                .map(Index::getColumns)
+                .findFirst()
+                .orElse(table.primaryKey());
+        List<Expression> keyColumns =
+                ordinals.stream().map(insert.values()::get).toList();
+        return keyColumns.stream().anyMatch(Expressions::isVolatile) ? null : new UpsertKeys(keyColumns);
+    }
+
+    /** Records the key of the row in {@code context}'s parameters, and fails if an earlier row had it. */
+    void addKey(StatementContext context) {
+        Object[] key = Evaluator.evaluateAll(keyColumns, NO_ROW, context);
+        if (!Arrays.asList(key).contains(null)
+                && !keyHashes.add(Hashing.farmHashFingerprint64()
+                        .hashBytes(KeyCodec.encode(key))
+                        .asLong())) {
+            throw new SqlException(WritePlan.OnConflict.DUPLICATE_ROW);
+        }
+        if (keyHashes.size() > MAX_ROW_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "ON CONFLICT DO UPDATE takes at most " + MAX_ROW_COUNT + " rows per statement");
+        }
+    }
+}

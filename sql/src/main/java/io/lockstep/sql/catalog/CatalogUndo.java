@@ -1,0 +1,160 @@
+package io.lockstep.sql.catalog;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Derives the change that takes back the difference between two catalog versions. */
+public final class CatalogUndo {
+    private CatalogUndo() {}
+
+    /** Returns whether going from {@code before} to {@code after} discards no rows, columns, constraints or objects. */
+    public static boolean isReversible(Catalog before, Catalog after) {
+        for (Table table : before.tables()) {
+            Table changed = after.findTable(table.id());
+            if (changed == null
+                    || changed.storageId() != table.storageId()
+                    || !changed.getVisibleColumns().containsAll(table.getVisibleColumns())
+                    || !keepsConstraints(table, changed)) {
+                return false;
+            }
+        }
+        return listObjects(before).stream().allMatch(object -> after.findRelation(object.id()) != null)
+                && after.users().equals(before.users());
+    }
+
+    /** Returns the change to apply to {@code current}. Objects that {@code after} did not change are left alone. Fails with 40001 if a changed table has been altered again. */
+    public static CatalogChange createUndo(Catalog before, Catalog after, Catalog current) {
+        List<CatalogChange> changes = new ArrayList<>();
+        for (CatalogObject object : listObjects(after)) {
+            CatalogObject original = before.findRelation(object.id());
+            if (original == null) {
+                changes.add(new CatalogChange.Drop(object.id()));
+            } else if (original instanceof Table table) {
+                if (table.revision() != after.getTable(table.id()).revision()) {
+                    checkUnaltered(after.getTable(table.id()), current.getTable(table.id()));
+                    changes.add(
+                            new CatalogChange.AlterTable(restoreTable(table, current.getTable(table.id())), List.of()));
+                }
+            } else {
+                if (!original.name().equals(object.name())) {
+                    changes.add(new CatalogChange.Rename(original.id(), original.name()));
+                }
+                if (original instanceof View view
+                        && !view.sql().equals(after.getView(view.id()).sql())) {
+                    changes.add(new CatalogChange.ReplaceView(view));
+                }
+            }
+        }
+        return new CatalogChange.Batch(changes);
+    }
+
+    /** Returns the change that removes from {@code current} only the constraints that {@code after} added. */
+    public static CatalogChange createConstraintRemoval(Catalog before, Catalog after, Catalog current) {
+        List<CatalogChange> changes = new ArrayList<>();
+        for (Table table : current.tables()) {
+            Table original = before.findTable(table.id());
+            Table changed = after.findTable(table.id());
+            if (original != null && changed != null && original.revision() != changed.revision()) {
+                changes.add(new CatalogChange.AlterTable(removeAddedConstraints(original, changed, table), List.of()));
+            }
+        }
+        return new CatalogChange.Batch(changes);
+    }
+
+    private static Table removeAddedConstraints(Table original, Table changed, Table current) {
+        List<TableColumn> columns = new ArrayList<>(current.columns());
+        for (int i = 0; i < changed.columns().size(); i++) {
+            boolean wasNotNull =
+                    i < original.columns().size() && original.columns().get(i).isNotNull();
+            if (changed.columns().get(i).isNotNull()
+                    && !wasNotNull
+                    && !current.primaryKey().contains(i)) {
+                columns.set(i, columns.get(i).withNotNull(false));
+            }
+        }
+        return new Table(
+                current.id(),
+                current.storageId(),
+                current.revision(),
+                current.name(),
+                columns,
+                current.primaryKeyName(),
+                current.primaryKey(),
+                removeAdded(original.checks(), changed.checks(), current.checks(), Function.identity()),
+                removeAdded(original.foreignKeys(), changed.foreignKeys(), current.foreignKeys(), Function.identity()),
+                removeAdded(original.localIndexes(), changed.localIndexes(), current.localIndexes(), Index::id));
+    }
+
+    private static <T, K> List<T> removeAdded(
+            List<T> original, List<T> changed, List<T> current, Function<T, K> keyFunction) {
+        List<K> originalKeys = original.stream().map(keyFunction).toList();
+        List<K> addedKeys = changed.stream()
+                .map(keyFunction)
+                .filter(key -> !originalKeys.contains(key))
+                .toList();
+        return current.stream()
+                .filter(element -> !addedKeys.contains(keyFunction.apply(element)))
+                .toList();
+    }
+
+    /** A relaxed constraint cannot be restored, because rows written meanwhile may violate it. */
+    private static boolean keepsConstraints(Table original, Table changed) {
+        return changed.checks().containsAll(original.checks())
+                && changed.foreignKeys().containsAll(original.foreignKeys())
+                && Lists.transform(changed.localIndexes(), Index::id)
+                        .containsAll(Lists.transform(original.localIndexes(), Index::id))
+                && Streams.zip(
+                                original.columns().stream(),
+                                changed.columns().stream(),
+                                (column, changedColumn) -> changedColumn.type().equals(column.type())
+                                        && (changedColumn.isNotNull() || !column.isNotNull()))
+                        .allMatch(Boolean::booleanValue);
+    }
+
+    private static void checkUnaltered(Table expected, Table current) {
+        if (!describeDefinition(expected).equals(describeDefinition(current))) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE, "table \"" + current.name() + "\" was altered concurrently");
+        }
+    }
+
+    /** Omits the revision and the dropped columns, which an earlier undo changes. */
+    private static List<Object> describeDefinition(Table table) {
+        return List.of(
+                table.name(),
+                table.getVisibleColumns().stream().map(table.columns()::get).toList(),
+                table.primaryKey(),
+                table.checks(),
+                table.foreignKeys(),
+                table.localIndexes());
+    }
+
+    /** Lists owned objects before their owners, whose removal would take them along. */
+    private static List<CatalogObject> listObjects(Catalog catalog) {
+        return ImmutableList.copyOf(
+                Iterables.concat(catalog.indexes(), catalog.sequences(), catalog.views(), catalog.tables()));
+    }
+
+    private static Table restoreTable(Table original, Table current) {
+        List<TableColumn> columns = new ArrayList<>(original.columns());
+        current.columns().stream().skip(columns.size()).forEach(added -> columns.add(added.markDropped()));
+        return new Table(
+                current.id(),
+                current.storageId(),
+                current.revision(),
+                original.name(),
+                columns,
+                original.primaryKeyName(),
+                original.primaryKey(),
+                original.checks(),
+                original.foreignKeys(),
+                original.localIndexes());
+    }
+}
