@@ -49,7 +49,7 @@ The simulators then found three faults in our own extensions.
 | --- | --- | --- |
 | A delayed first request reopened a snapshot, and the receiver mixed chunks of two states. | 2 of 3,000 Raft seeds | Chunks name their snapshot |
 | A group moved from {0,1,2} to {2,5,6}. Nodes 0 and 1 later rejoined with empty logs just as node 2 returned with an old disk. The three confirmed the obsolete membership and elected a second leader. | 1 of 20,000 Raft seeds | A joining replica's reply needs a majority of its known voters |
-| A controller voter that is not a seed lost its disk while another restarted. It did not know that it was a member, never answered, and the cluster deadlocked. | 9 of 3,000 cluster seeds | A node that cannot join for 2 s starts a controller replica |
+| A controller voter that is not a seed lost its disk while another restarted. It did not know that it was a member, never answered, and the cluster deadlocked. | 9 of 3,000 cluster seeds | A node without a controller starts a replica when it is queried |
 
 We had assumed that removed replicas stay silent, and missed that deleting a log on removal is a disk loss that nobody counts. The
 first fix applied the condition to every recovering replica. It blocked the next normal start after `--unsafe-accept-data-loss`,

@@ -109,12 +109,12 @@ final class AdminClient {
             return;
         }
         LOG.info("At {} ms, node {}: {}", NANOSECONDS.toMillis(simulation.nowNanos()), nodeId, sql);
-        workload.buildInProgress = sql.startsWith("CREATE") || sql.startsWith("REFRESH");
+        workload.buildStarted |= sql.startsWith("CREATE") || sql.startsWith("REFRESH");
         SqlClient client = new SqlClient(workload.cluster, nodeId);
         Consumer<SqlClient.Response> onResponse = response -> {
             LOG.info("At {} ms: {}", NANOSECONDS.toMillis(simulation.nowNanos()), response);
             client.close();
-            workload.buildInProgress = false;
+
             if (!(sql.contains("drain_node") && TOO_FEW_LIVE_NODES.equals(response.sqlState()))) {
                 ShopWorkload.checkSuccessOrTransientError(response, sql);
             }

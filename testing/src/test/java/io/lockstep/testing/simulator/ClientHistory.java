@@ -31,7 +31,7 @@ final class ClientHistory {
             SessionState session,
             int nodeId,
             long endNanos,
-            boolean duringBuild,
+            boolean afterBuildStart,
             PositionVector positions,
             List<String> rows) {
         @Override

@@ -36,8 +36,8 @@ final class PromiseChecker {
         checkTokenReads();
         checkMonotonicSessions();
         checkCausalCuts();
-        checkCommittedPrefix();
         checkWholeRebuilds();
+        checkCommittedPrefix();
         checkLinearizableTableReads();
         checkLinearizableReferenceChecks();
     }
@@ -69,7 +69,7 @@ final class PromiseChecker {
     }
 
     private void checkCommittedPrefix() {
-        history.cutReads.stream().filter(read -> !read.duringBuild()).forEach(read -> checkRows("P3", read));
+        history.cutReads.stream().filter(read -> !read.afterBuildStart()).forEach(read -> checkRows("P3", read));
     }
 
     private void checkMonotonicSessions() {
@@ -84,7 +84,7 @@ final class PromiseChecker {
     }
 
     private void checkWholeRebuilds() {
-        history.cutReads.stream().filter(CutRead::duringBuild).forEach(read -> checkRows("P5", read));
+        history.cutReads.stream().filter(CutRead::afterBuildStart).forEach(read -> checkRows("P5", read));
     }
 
     private void checkCausalCuts() {

@@ -182,7 +182,7 @@ final class SessionClient {
                     required,
                     nodeId,
                     simulation.nowNanos(),
-                    workload.buildInProgress,
+                    workload.buildStarted,
                     positions,
                     results.get(i)));
         }

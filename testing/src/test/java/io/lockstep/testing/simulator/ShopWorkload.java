@@ -36,7 +36,7 @@ final class ShopWorkload {
 
     SessionState lastWriterSession;
     PositionVector acknowledgedPositions;
-    boolean buildInProgress;
+    boolean buildStarted;
     boolean faultInjected;
     boolean stopped;
 

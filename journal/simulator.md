@@ -1,0 +1,46 @@
+# The deterministic simulator
+
+## Problem
+
+The failures that break a promise need several faults in a particular order. A test on real processes tries a few dozen orders an hour
+and cannot replay one. Roles were therefore written against `NodeRuntime` from the first commit.
+
+## The oracle
+
+| Option | Verdict |
+| --- | --- |
+| Invariants within a page, such as one version per product | Misses a page that is stale or lacks a row |
+| Search for an order that explains the history | Exponential in the writes with unknown outcomes |
+| Ask for each write's `commit_position` | No answer for exactly the writes that a fault interrupted |
+| Mark each transaction with a row, and find the mark in replication traffic | Chosen |
+
+With every write's log position and every read's `read_positions`, the expected rows are a direct computation, and each promise is a
+comparison of vectors or rows.
+
+## What made seeds effective
+
+- Blocking work is atomic in a simulator, so a write followed by its fsync could never be torn. A crash now runs pending work up to its sync.
+- The first runs lasted 12 virtual seconds, but state is flushed every 10 s and audited every 20 s. Half the seeds now stretch all
+  intervals by 3 or 8 with the same number of operations, at about the same CPU time.
+- Each seed enables a random subset of the faults, and a fault is timed within 3 ms of the start of a write.
+- Views repair themselves by rebuilding, which would hide a bug. So a logged programming error, or any audit finding, fails the seed.
+
+The profile is flat: about a fifth each for the message codec and the gateway. We kept the codec in the path, because it catches messages
+that cannot be encoded or are mutated after sending, and used more machines instead.
+
+## What it found
+
+We expected wrong rows from the projector and the view store. The seeds found none. Every failure was in recovery:
+
+- three faults in the restart rule's extension to snapshots and membership (restart-rule.md);
+- a node that became a controller learner while cut off did not know it, so the controller could not recover (1 of 7,200 seeds). A node
+  without a controller now starts a replica when a peer queries it;
+- after `--unsafe-accept-data-loss`, the placement still named the lost voters, so the next normal start waited for them (4 of 60 seeds).
+  Removing them from the placement was not enough, because a new leader reported its old voters before it removed them. Its first entry now does that.
+
+## Planted bugs
+
+PLANTED
+
+A bug that needs a lost disk or a partition at the right instant shows in only a few seeds of 100, so the 40 seeds of CI are a smoke test.
+Run thousands after a change to recovery.
