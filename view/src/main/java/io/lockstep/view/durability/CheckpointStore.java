@@ -75,10 +75,12 @@ public final class CheckpointStore implements BlockSource {
     /** Reads blocks, and omits those that are absent. */
     public List<LoadedBlock> loadBlocks(List<DiskBlock> blocks) {
         List<LoadedBlock> loaded = new ArrayList<>(blocks.size());
-        for (DiskBlock block : blocks) {
-            byte[] bytes = readBlock(block.diskId());
+        List<byte @Nullable []> contents = store.getAll(
+                blocks.stream().map(block -> createBlockKey(block.diskId())).toList());
+        for (int i = 0; i < blocks.size(); i++) {
+            byte[] bytes = contents.get(i);
             if (bytes != null) {
-                loaded.add(new LoadedBlock(block, bytes));
+                loaded.add(new LoadedBlock(blocks.get(i), bytes));
             }
         }
         return loaded;

@@ -18,8 +18,8 @@ public final class MemoryBudget {
     /** The slot, the disk id and the share of a directory, which stay in memory for an evicted block. */
     private static final int METADATA_BYTES_PER_BLOCK = 40;
 
-    private static final double EVICTION_THRESHOLD = 0.85;
-    private static final double PRELOAD_THRESHOLD = 0.75;
+    private static final double EVICTION_THRESHOLD = 0.9;
+    private static final double PRELOAD_THRESHOLD = 0.88;
     private static final double MAX_DIRTY_SHARE = 0.35;
     private static final int EVICTION_ROUNDS_PER_PASS = 512;
     private static final int MAX_EVICTION_ROUNDS = 16;
@@ -63,7 +63,7 @@ public final class MemoryBudget {
         }
         arenaLimit = Math.max(
                 budgetBytes / 4, budgetBytes - METADATA_BYTES_PER_BLOCK * sum(writers, BlockTable::getIdLimit));
-        if (!exceeds(PRELOAD_THRESHOLD) || writers.isEmpty()) {
+        if (!exceeds(EVICTION_THRESHOLD) || writers.isEmpty()) {
             return true;
         }
         long dirtyBytes = sum(writers, BlockTable::getDirtyBytes);
@@ -76,10 +76,17 @@ public final class MemoryBudget {
                     .requestCheckpoint();
         }
         int maxRounds = isExhausted() && !needsCheckpoint ? EVICTION_ROUNDS_PER_PASS : MAX_EVICTION_ROUNDS;
-        for (int round = 0; round < maxRounds && exceeds(EVICTION_THRESHOLD); round++) {
+        for (int round = 0; round < maxRounds && needsEviction(writers); round++) {
             evictRound(writers);
         }
         return !isExhausted() || !(needsCheckpoint || writers.stream().anyMatch(ReplicaWriter::isWriting));
+    }
+
+    /** Replaced blocks that only a running checkpoint still holds may use the memory above the threshold. */
+    private boolean needsEviction(List<ReplicaWriter> writers) {
+        return isExhausted()
+                || arena.getAllocatedBytes() - sum(writers, BlockTable::getReplacedCapturedBytes)
+                        > EVICTION_THRESHOLD * arenaLimit;
     }
 
     /** Moves the CLOCK hands of all tables together, which approximates one clock over all blocks. */

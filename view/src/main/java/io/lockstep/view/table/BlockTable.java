@@ -44,6 +44,7 @@ public final class BlockTable {
     private double pendingClockSteps;
     private long residentBytes;
     private long dirtyBytes;
+    private long replacedCapturedBytes;
 
     BlockTable(EpochReclaimer reclaimer) {
         this.reclaimer = reclaimer;
@@ -67,6 +68,10 @@ public final class BlockTable {
 
     public long getResidentBytes() {
         return residentBytes;
+    }
+
+    public long getReplacedCapturedBytes() {
+        return replacedCapturedBytes;
     }
 
     public long getDirtyBytes() {
@@ -168,6 +173,7 @@ public final class BlockTable {
         capturedIds.clear();
         replacedCapturedAddresses.forEach(reclaimer::retire);
         replacedCapturedAddresses.clear();
+        replacedCapturedBytes = 0;
     }
 
     /** Releases all memory. No new reader may start, and no checkpoint may be in progress. */
@@ -213,6 +219,7 @@ public final class BlockTable {
         if (capturedIds.get(id)) {
             capturedIds.clear(id);
             replacedCapturedAddresses.add(address);
+            replacedCapturedBytes += length;
         } else {
             reclaimer.retire(address);
         }
