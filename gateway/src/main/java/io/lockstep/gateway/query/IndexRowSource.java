@@ -10,7 +10,9 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.plan.KeyRange;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * given cut, the first page chooses the cut of all the others.
  */
 final class IndexRowSource implements RowSource {
+    private static final int INITIAL_PAGE_BYTES = 4096;
+
     private record PartitionRange(int partition, KeyRange range) {}
 
     private final Session session;
@@ -72,6 +76,18 @@ final class IndexRowSource implements RowSource {
             return;
         }
         ReadRequest request = continuation != null ? continuation : createRequest(ranges.removeFirst());
+        ByteWriter localRows = new ByteWriter(INITIAL_PAGE_BYTES);
+        Page local;
+        try {
+            local = read.tryRead(request, localRows);
+        } catch (SqlException e) {
+            onError.accept(e.error());
+            return;
+        }
+        if (local != null) {
+            onPage.accept(convertPage(new Page(local.cut(), local.rowCount(), localRows.toByteArray(), local.next())));
+            return;
+        }
         pendingRead = read.read(
                 request,
                 session.settings().waitTimeoutNanos(),
