@@ -1,0 +1,54 @@
+package io.lockstep.view.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
+import io.lockstep.view.ViewModel;
+import io.lockstep.view.table.BlockAccess;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.LookupBatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ConcurrentLookupTest {
+    private static final int TABLE_COUNT = 400;
+    private static final int KEY_COUNT = 60;
+    private static final byte[] ROW = RowCodec.encode(new Object[] {1L});
+
+    /** Small tables make it likely that a reader asks for a key while its bucket splits. */
+    @Test
+    void findsPublishedKeysWhileBucketsSplit() throws Exception {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            for (int i = 0; i < TABLE_COUNT; i++) {
+                var replica = new TestTables(ViewModel.LAYOUT);
+                replica.reclaimer.openGuard().enter();
+                Future<?> writer = executor.submit(() -> LongStream.rangeClosed(1, KEY_COUNT)
+                        .forEach(cut -> replica.applyChange(
+                                cut, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(cut), ROW, 1)));
+                var lookups = new LookupBatch(new BlockAccess(replica.arena, null), 1);
+                do {
+                    assertThat(countMissingKeys(replica.tables, lookups)).isZero();
+                } while (!writer.isDone());
+                writer.get();
+            }
+        }
+    }
+
+    private static int countMissingKeys(IndexTables tables, LookupBatch lookups) {
+        long cut = tables.getPublishedCut();
+        int missingCount = 0;
+        for (long key = 1; key <= cut; key++) {
+            lookups.reset();
+            if (lookups.find(tables.getLookup(0), 0, lookups.addPackedKey(KeyCodec.packLong(key)), cut)
+                    == BlockAccess.NULL_ROW_ADDRESS) {
+                missingCount++;
+            }
+        }
+        return missingCount;
+    }
+}
