@@ -40,7 +40,7 @@ We expected wrong rows from the projector and the view store. The seeds found no
 
 ## Planted bugs
 
-PLANTED
+`testing/check-planted-bugs.sh` plants each bug of `testing/planted-bugs.txt` and requires a test to fail.
 
 A bug that needs a lost disk or a partition at the right instant shows in only a few seeds of 100, so the 40 seeds of CI are a smoke test.
 Run thousands after a change to recovery.

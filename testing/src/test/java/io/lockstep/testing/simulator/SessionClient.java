@@ -31,6 +31,7 @@ final class SessionClient {
     private final double writeProbability;
     private SessionState session;
     private SqlClient client;
+    private ShopWrite followUpOrder;
     private int nodeId;
     private boolean readsLatest;
     private boolean finished;
@@ -59,6 +60,8 @@ final class SessionClient {
             finished = true;
         } else if (client == null || client.isClosed() || simulation.drawBoolean(0.12)) {
             reconnectToRandomNode();
+        } else if (followUpOrder != null) {
+            executeFollowUpOrder();
         } else if (simulation.drawBoolean(writeProbability)) {
             executeWrite(workload.drawWrite());
         } else {
@@ -109,6 +112,19 @@ final class SessionClient {
         });
     }
 
+    /** Orders a product right after its creation, without a token, so only the reference orders the two writes. */
+    private void executeFollowUpOrder() {
+        if (session.token().isEmpty()) {
+            executeWrite(followUpOrder);
+            followUpOrder = null;
+        } else {
+            session = workload.createEmptySession();
+            executeStatements(
+                    List.of(new Statement("SET lockstep.session = ''")),
+                    response -> ShopWorkload.checkSuccessOrTransientError(response, "SET"));
+        }
+    }
+
     private void executeWrite(ShopWrite write) {
         long startNanos = simulation.nowNanos();
         Consumer<Response> recordOutcome = response -> {
@@ -122,6 +138,7 @@ final class SessionClient {
                 checkState(position != null, "P1: write %s was acknowledged before it was replicated", write.writeId());
                 session = new SessionState(client.token(), session.written().merge(position), session.read());
                 workload.lastWriterSession = session;
+                followUpOrder = workload.createFollowUpOrder(write);
                 workload.acknowledgedPositions = workload.acknowledgedPositions.merge(position);
             }
         };

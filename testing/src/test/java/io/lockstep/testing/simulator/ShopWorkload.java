@@ -114,6 +114,13 @@ final class ShopWorkload {
         };
     }
 
+    /** Returns an order of the product that {@code write} created, or null for any other write. */
+    ShopWrite createFollowUpOrder(ShopWrite write) {
+        return productIds.contains(write.writeId())
+                ? ShopWrite.createOrder(nextWriteId++, write.writeId(), 1, 1)
+                : null;
+    }
+
     ShopQuery drawQuery(List<ShopRelation> relations) {
         return simulation.drawBoolean(0.2)
                 ? new ShopQuery(simulation.drawElement(relations), null)
