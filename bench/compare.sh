@@ -3,7 +3,7 @@
 # Usage: [VARIABLE=value ...] bench/compare.sh OUTPUT_DIRECTORY [capacity] [pgbench] [valkey]
 set -euo pipefail
 
-: "${SERVER_CPUS:=0-5}" "${CLIENT_CPUS:=8-$(($(nproc) - 1))}" "${CUSTOMERS:=200000}" "${BEST_SELLER_ORDERS:=3000000}"
+: "${SERVER_CPUS:=0,1,2,3,4,5}" "${CLIENT_CPUS:=8-$(($(nproc) - 1))}" "${CUSTOMERS:=200000}" "${BEST_SELLER_ORDERS:=3000000}"
 : "${ROUNDS:=3}" "${DURATION:=30}" "${NODE_MEMORY:=12g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
 # BASELINE names the bin/lockstep of another checkout, which is then measured too.
 : "${BASELINE:=}"
@@ -60,7 +60,8 @@ load_data() {
 
 start_lockstep() {
   urls[$1]=
-  taskset -c "$SERVER_CPUS" "$2" cluster start --data-dir "$data/$1" --port "$3" --node-memory "$NODE_MEMORY" >/dev/null
+  taskset -c "$SERVER_CPUS" "$2" cluster start --data-dir "$data/$1" --port "$3" --node-memory "$NODE_MEMORY" \
+    "${@:4}" >/dev/null
   urls[$1]=$(<"$data/$1/url")
   load_data "$1"
 }
@@ -110,7 +111,7 @@ measure_valkey() {
       --connections 384 --warmup 5 --duration 10 --skip-verify | grep 'reads/s')"
   done
   select_server valkey
-  taskset -c "${SERVER_CPUS%%[-,]*}" valkey-server --bind 127.0.0.1 --port $((PORT + 21)) --save '' >/dev/null &
+  taskset -c "${SERVER_CPUS%%,*}" valkey-server --bind 127.0.0.1 --port $((PORT + 21)) --save '' >/dev/null &
   valkey_pid=$!
   sleep 1
   local benchmark=(run_client valkey-benchmark -p $((PORT + 21)) -r "$CUSTOMERS" -d "$page_bytes" -c 64 --threads 8 --csv)
@@ -124,7 +125,7 @@ measure_valkey() {
 
 trap stop_servers EXIT
 mkdir -p "$output"
-start_lockstep lockstep "$lockstep" "$PORT"
+start_lockstep lockstep "$lockstep" "$PORT" --pin-cpus "$SERVER_CPUS"
 [[ -z $BASELINE ]] || start_lockstep baseline "$BASELINE" $((PORT + 10))
 [[ $suites == valkey ]] || start_postgres
 for round in $(seq "$ROUNDS"); do

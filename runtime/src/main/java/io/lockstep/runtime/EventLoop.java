@@ -32,4 +32,9 @@ public interface EventLoop extends Executor {
      * and complete in any order. {@code work} must not wait for a loop or for other blocking work.
      */
     <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure);
+
+    /** Like {@link #runBlocking}, at a lower priority: for checkpoints and other work that no request waits for. */
+    default <T> void runInBackground(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        runBlocking(work, onSuccess, onFailure);
+    }
 }

@@ -28,8 +28,7 @@ public record MemoryPlan(long processBytes) {
     }
 
     public List<String> toJvmOptions() {
-        return List.of(
-                "-Xmx" + (heapBytes() >> 20) + "m", "-Xms" + (heapBytes() >> 20) + "m", "-XX:+ExitOnOutOfMemoryError");
+        return List.of("-Xmx" + (heapBytes() >> 20) + "m", "-XX:+ExitOnOutOfMemoryError");
     }
 
     private long computeShare(int percent) {

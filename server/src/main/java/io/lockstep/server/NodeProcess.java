@@ -6,6 +6,7 @@ import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
+import io.lockstep.runtime.system.ThreadScheduling;
 import io.lockstep.server.http.HttpService;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.storage.RocksStateStoreFactory;
@@ -62,6 +63,7 @@ public final class NodeProcess {
                     "Node {} accepts SQL connections on {}",
                     runtime.nodeId(),
                     config.node().descriptor().sqlAddress());
+            ThreadScheduling.configureThreads(config.loopCpus());
             Thread.currentThread().join();
         }
     }

@@ -4,12 +4,14 @@ import io.lockstep.runtime.system.PeerSettings;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a node process needs beyond its {@link NodeConfig}.
  *
+ * @param loopCpus the CPU of each event loop, or none to leave that to the system
  * @param seeds the peer address of each seed, by node id
  * @param clientTls null if clients cannot use TLS
  */
@@ -17,6 +19,7 @@ public record ProcessConfig(
         NodeConfig node,
         Path dataDirectory,
         int loopCount,
+        List<Integer> loopCpus,
         MemoryPlan memory,
         PeerSettings peers,
         Map<Integer, String> seeds,

@@ -58,6 +58,13 @@ public final class ClusterCommand {
         @Nullable
         Long nodeMemoryBytes;
 
+        @Option(
+                names = "--pin-cpus",
+                paramLabel = "CPU,...",
+                description = "Divide these CPUs among the nodes, and bind one event loop to each.")
+        @Nullable
+        String pinnedCpus;
+
         @Mixin
         ClusterShapeOptions shape;
 

@@ -2,7 +2,9 @@ package io.lockstep.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import io.lockstep.cli.node.ClusterShapeOptions;
 import io.lockstep.cli.node.DataLossOption;
 import io.lockstep.cli.node.NodeCommand;
@@ -73,7 +75,7 @@ public final class LocalCluster {
         options.forEach((name, value) -> {
             Object previous = settings.setProperty(name, value);
             checkArgument(
-                    !exists || name.equals("node-memory") || value.equals(previous),
+                    !exists || List.of("node-memory", "pin-cpus").contains(name) || value.equals(previous),
                     "the cluster in %s was created with --%s %s, not %s",
                     directory,
                     name,
@@ -124,7 +126,7 @@ public final class LocalCluster {
         Map<LocalNode, Process> processes = new LinkedHashMap<>();
         try {
             for (LocalNode node : stoppedNodes) {
-                processes.put(node, node.start(createNodeConfig(), dataLoss.toArguments()));
+                processes.put(node, node.start(createNodeConfig(node.id()), dataLoss.toArguments()));
             }
             if (!waitUntil(processes, LocalNode::acceptsSql, START_TIMEOUT)) {
                 throw new IOException("the nodes did not join within " + START_TIMEOUT.toSeconds()
@@ -182,7 +184,7 @@ public final class LocalCluster {
                         : Math.min(MAX_DEFAULT_MEMORY_BYTES, NodeCommand.getMachineMemoryBytes() / 2 / nodes.size()));
     }
 
-    private Properties createNodeConfig() {
+    private Properties createNodeConfig(int nodeId) {
         Properties config = new Properties();
         config.putAll(settings);
         config.keySet().removeAll(List.of("port", "nodes", "node-memory"));
@@ -198,6 +200,14 @@ public final class LocalCluster {
                 "threads",
                 Integer.toString(
                         Math.clamp(Runtime.getRuntime().availableProcessors() / nodes.size(), 1, MAX_LOOP_COUNT)));
+        if (settings.containsKey("pin-cpus")) {
+            List<String> cpus = Splitter.on(',').splitToList(settings.getProperty("pin-cpus"));
+            checkArgument(cpus.size() >= nodes.size(), "--pin-cpus needs a CPU for each of %s nodes", nodes.size());
+            List<String> nodeCpus =
+                    Lists.partition(cpus, cpus.size() / nodes.size()).get(nodeId);
+            config.setProperty("pin-cpus", String.join(",", nodeCpus));
+            config.setProperty("threads", Integer.toString(nodeCpus.size()));
+        }
         config.setProperty("password-file", directory.resolve("password").toString());
         config.setProperty(
                 "cluster-secret-file", directory.resolve("cluster-secret").toString());

@@ -27,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -44,8 +45,9 @@ import picocli.CommandLine.Option;
         defaultValueProvider = NodeDefaults.class)
 public final class NodeCommand implements Callable<Integer> {
     private static final List<String> JVM_OPTIONS = List.of(
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=10",
+            // G1's young pauses alone exceed the latency limits; see journal/tail-latency.md.
+            "-XX:+UseZGC",
+            "-XX:-ZUncommit",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+IgnoreUnrecognizedVMOptions",
             "-XX:+UseTransparentHugePages",
@@ -118,6 +120,17 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(names = "--threads", paramLabel = "N", description = "Event loops; one per core is best.")
     int loopCount = Math.min(Runtime.getRuntime().availableProcessors(), NodeRuntime.LANE_COUNT);
+
+    // Lowers the median write latency under load by about a third (journal/tail-latency.md). Off by default, because a
+    // pinned loop cannot leave a core that another program keeps busy: turn it on where the node has its cores to
+    // itself.
+    @Option(
+            names = "--pin-cpus",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "CPU",
+            description = "Bind the event loops to these CPUs, one each. Only for cores that nothing else uses.")
+    List<Integer> loopCpus = new ArrayList<>();
 
     @Option(
             names = "--cluster-secret-file",
@@ -220,7 +233,8 @@ public final class NodeCommand implements Callable<Integer> {
                 descriptor.peerAddress(),
                 new ClusterSecret(readSecret("cluster-secret", clusterSecretFile)),
                 peerTlsOnLoopback);
-        return new ProcessConfig(node, dataDirectory, loopCount, memory, peers, seeds, listen, loadClientTls());
+        return new ProcessConfig(
+                node, dataDirectory, loopCount, loopCpus, memory, peers, seeds, listen, loadClientTls());
     }
 
     private String formatAddress(int port) {

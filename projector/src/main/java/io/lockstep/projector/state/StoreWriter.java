@@ -45,7 +45,7 @@ public final class StoreWriter {
 
     private void startNext() {
         PendingOperation operation = operations.element();
-        loop.runBlocking(
+        loop.runInBackground(
                 Executors.callable(operation.work(), true),
                 _ -> {
                     operations.remove();

@@ -23,16 +23,19 @@ final class SystemEventLoop implements EventLoop {
     private final Thread thread;
     private final ManualIoEventLoop io;
     private final Executor blockingExecutor;
+    private final Executor backgroundExecutor;
     private final Consumer<Throwable> onFatalError;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> localTasks = new ArrayDeque<>();
     private final Queue<Runnable> afterEventTasks = new ArrayDeque<>();
     private final Queue<Runnable> socketFlushes = new ArrayDeque<>();
 
-    SystemEventLoop(String name, Executor blockingExecutor, Consumer<Throwable> onFatalError) {
+    SystemEventLoop(
+            String name, Executor blockingExecutor, Executor backgroundExecutor, Consumer<Throwable> onFatalError) {
         this.thread = new Thread(this::run, name);
         this.io = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
         this.blockingExecutor = blockingExecutor;
+        this.backgroundExecutor = backgroundExecutor;
         this.onFatalError = onFatalError;
     }
 
@@ -94,7 +97,17 @@ final class SystemEventLoop implements EventLoop {
 
     @Override
     public <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
-        blockingExecutor.execute(() -> runGuarded(() -> {
+        runOnExecutor(blockingExecutor, work, onSuccess, onFailure);
+    }
+
+    @Override
+    public <T> void runInBackground(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        runOnExecutor(backgroundExecutor, work, onSuccess, onFailure);
+    }
+
+    private <T> void runOnExecutor(
+            Executor executor, Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        executor.execute(() -> runGuarded(() -> {
             Runnable callback;
             try {
                 T result = work.call();

@@ -1,6 +1,7 @@
 package io.lockstep.runtime.system;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterators;
 import io.lockstep.runtime.Connection;
@@ -16,7 +17,8 @@ import java.net.InetSocketAddress;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +29,12 @@ import org.slf4j.LoggerFactory;
 public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SystemRuntime.class);
     private static final int BLOCKING_THREAD_COUNT = 48;
+    private static final int BACKGROUND_THREAD_COUNT = 16;
     private static final int HALT_EXIT_CODE = 70;
 
     private final List<SystemEventLoop> loops;
-    private final ExecutorService blockingExecutor = Executors.newFixedThreadPool(
-            BLOCKING_THREAD_COUNT,
-            Thread.ofPlatform().name("blocking-", 0).daemon().factory());
+    private final ExecutorService blockingExecutor = startPool("blocking-", BLOCKING_THREAD_COUNT);
+    private final ExecutorService backgroundExecutor = startPool("background-", BACKGROUND_THREAD_COUNT);
     private final PeerNetwork network;
     private final Disk disk;
     private final MeterRegistry metrics;
@@ -44,7 +46,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
                 LANE_COUNT,
                 loopCount);
         this.loops = IntStream.range(0, loopCount)
-                .mapToObj(index -> new SystemEventLoop("loop-" + index, blockingExecutor, this::halt))
+                .mapToObj(
+                        index -> new SystemEventLoop("loop-" + index, blockingExecutor, backgroundExecutor, this::halt))
                 .toList();
         this.network = new PeerNetwork(peerSettings, loops, metrics);
         this.disk = disk;
@@ -121,5 +124,19 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     public void close() {
         loops.forEach(SystemEventLoop::stop);
         blockingExecutor.shutdownNow();
+        backgroundExecutor.shutdownNow();
+    }
+
+    /** Starts all threads at once, so that {@link ThreadScheduling} finds them. */
+    private static ExecutorService startPool(String namePrefix, int threadCount) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        pool.prestartAllCoreThreads();
+        return pool;
     }
 }

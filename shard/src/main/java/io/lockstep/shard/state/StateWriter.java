@@ -102,7 +102,7 @@ public final class StateWriter {
     }
 
     <T> void submit(Callable<T> work, Consumer<T> callback) {
-        tasks.addLast(() -> loop.runBlocking(
+        tasks.addLast(() -> loop.runInBackground(
                 work,
                 result -> {
                     tasks.removeFirst();
@@ -173,7 +173,7 @@ public final class StateWriter {
             notifications.add(() -> listener.onDurable(state, writtenIndex));
         }
         unflushedStates.clear();
-        loop.runBlocking(
+        loop.runInBackground(
                 () -> {
                     store.data().flush();
                     return true;

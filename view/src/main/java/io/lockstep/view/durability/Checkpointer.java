@@ -194,7 +194,7 @@ public final class Checkpointer {
         isWriting = true;
         retry = null;
         lastWriteNanos = loop.nowNanos();
-        loop.runBlocking(
+        loop.runInBackground(
                 () -> {
                     write.run();
                     return true;

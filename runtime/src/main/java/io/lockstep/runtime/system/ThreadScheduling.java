@@ -1,0 +1,105 @@
+package io.lockstep.runtime.system;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import java.io.File;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the Linux scheduler which threads a request waits for. With one event loop per core, any other busy thread
+ * would otherwise take half of a loop's time. Java's priorities have no effect on Linux and cannot reach native
+ * threads, so threads are found by name. journal/tail-latency.md has the measurements.
+ */
+public final class ThreadScheduling {
+    private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduling.class);
+    private static final String LOOP_NAME_PREFIX = "loop-";
+    private static final int SCHED_ATTR_BYTES = 48;
+
+    /** A thread with a shorter slice preempts others when it wakes up; 0 is the default slice. */
+    private record Policy(String namePrefix, int niceness, long sliceMicros) {}
+
+    private record SystemCalls(long setAttributes, long setAffinity) {}
+
+    // Niceness 5 gets a quarter of a contended core and 10 a tenth, so nothing starves.
+    private static final List<Policy> POLICIES = List.of(
+            new Policy("blocking-", 0, 100),
+            new Policy(LOOP_NAME_PREFIX, 0, 500),
+            new Policy("C2 Compiler", 5, 0),
+            new Policy("ZWorker", 5, 0),
+            new Policy("background-", 5, 0),
+            new Policy("rocksdb:", 10, 0));
+    private static final Map<String, SystemCalls> SYSTEM_CALLS =
+            Map.of("Linux amd64", new SystemCalls(314, 203), "Linux aarch64", new SystemCalls(274, 122));
+
+    private ThreadScheduling() {}
+
+    /** Configures the threads that exist now, and binds loop {@code i} to {@code loopCpus.get(i)} if there is one. */
+    public static void configureThreads(List<Integer> loopCpus) {
+        SystemCalls calls = SYSTEM_CALLS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+        String[] threadIds = new File("/proc/self/task").list();
+        if (calls != null && threadIds != null) {
+            for (String threadId : threadIds) {
+                configureThread(calls, Long.parseLong(threadId), loopCpus);
+            }
+        }
+    }
+
+    private static void configureThread(SystemCalls calls, long threadId, List<Integer> loopCpus) {
+        try (Arena arena = Arena.ofConfined()) {
+            String name = Files.readString(Path.of("/proc/self/task/" + threadId + "/comm"))
+                    .strip();
+            for (Policy policy : POLICIES) {
+                if (name.startsWith(policy.namePrefix())) {
+                    invokeSystemCall(
+                            calls.setAttributes(),
+                            threadId,
+                            encodeAttributes(arena, policy).address(),
+                            0);
+                }
+            }
+            for (int index = 0; index < loopCpus.size(); index++) {
+                if (name.equals(LOOP_NAME_PREFIX + index)) {
+                    BitSet cpus = new BitSet();
+                    cpus.set(loopCpus.get(index));
+                    MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
+                    if (invokeSystemCall(calls.setAffinity(), threadId, mask.byteSize(), mask.address()) != 0) {
+                        LOG.warn("Cannot bind {} to CPU {}", name, loopCpus.get(index));
+                    }
+                }
+            }
+        } catch (Throwable e) {
+            LOG.debug("Thread {} keeps its scheduling policy", threadId, e);
+        }
+    }
+
+    /** Encodes {@code struct sched_attr} of sched_setattr(2), with the policy SCHED_OTHER. */
+    private static MemorySegment encodeAttributes(Arena arena, Policy policy) {
+        MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+        attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+        attributes.set(JAVA_INT, 16, policy.niceness());
+        attributes.set(JAVA_LONG, 24, MICROSECONDS.toNanos(policy.sliceMicros()));
+        return attributes;
+    }
+
+    @SuppressWarnings("restricted")
+    private static long invokeSystemCall(long number, long first, long second, long third) throws Throwable {
+        Linker linker = Linker.nativeLinker();
+        return (long) linker.downcallHandle(
+                        linker.defaultLookup().findOrThrow("syscall"),
+                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                        Linker.Option.firstVariadicArg(1))
+                .invokeExact(number, first, second, third);
+    }
+}
