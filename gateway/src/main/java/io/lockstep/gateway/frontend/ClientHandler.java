@@ -193,7 +193,8 @@ final class ClientHandler implements FrontendHandler {
         return outcome;
     }
 
-    private CompletableFuture<Void> reportError(SqlError error) {
+    private CompletableFuture<Void> reportError(SqlError cause) {
+        SqlError error = session.transaction().describeFailure(cause);
         session.lane().resources().metrics().countError(error.sqlState());
         boolean endsRequest = connection.sendError(error);
         return session.transaction().abort().thenRun(() -> {

@@ -171,6 +171,11 @@ public final class Transaction {
         hasCommittedEarly = true;
     }
 
+    /** Returns {@code error}, extended by what this transaction has committed despite it. */
+    public SqlError describeFailure(SqlError error) {
+        return hasCommittedEarly ? PartialCommits.describe(error, "earlier writes of this transaction") : error;
+    }
+
     public boolean isQueueFull() {
         return writes != null && writes.isFull();
     }

@@ -184,4 +184,18 @@ class TransactionIT extends TwoSessionFixture {
 
         first.assertFails("25001", bind("UPDATE accounts SET level = 1 WHERE id = @"));
     }
+
+    @Test
+    void failureAfterABulkWriteSaysThatItStaysCommitted() throws Exception {
+        first.execute("SET lockstep.atomicity = 'per_key'");
+
+        first.assertFails(
+                "22012",
+                bind(
+                        "INSERT INTO accounts SELECT @ + n, 0 FROM generate_series(1, 300) n; SELECT 1 / (count(*) - 300) FROM accounts WHERE id > @"),
+                "already committed");
+
+        assertThat(first.query(bind("SELECT count(*) FROM accounts WHERE id > @")))
+                .isEqualTo("300");
+    }
 }
