@@ -68,3 +68,15 @@ disk space: up to 2.5 times the live data, plus a copy during a full compaction.
 
 We did not lower the priority of compaction threads. They hold mutexes that event loops also take, and would be starved
 on saturated cores.
+
+## At the standard size
+
+One 60 s profile on a quiet six-core machine, with views, at 75,000 reads/s and 5,600 writes/s of the whole mix. Shares
+of the cluster's CPU: shard code 6%, store reads 3%, memtables 2%, flush and compaction 16%. The last three include the
+view and projector stores. Compaction is still the largest cost of a write.
+
+## A failed optimisation
+
+We set RocksDB's per-batch memtable insert hint without measuring it. Under concurrent writers it lost puts that
+followed a range deletion in the same batch, which a single-threaded test did not show. It is now used only for batches
+without range deletions.

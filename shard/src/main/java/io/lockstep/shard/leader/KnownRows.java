@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * their parent rows. Nothing is removed individually: a leader starts a new cache whenever it deletes a row.
  */
 final class KnownRows {
-    private static final int ENTRY_BYTES = 96;
+    private static final int ENTRY_BYTES = 128;
 
     private final Set<ByteKey> keys = ConcurrentHashMap.newKeySet();
     private final long maxKeyCount;

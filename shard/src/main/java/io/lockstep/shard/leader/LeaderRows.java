@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's rows as of the end of its log: recent writes over a row cache over the store. Use it on the loop. */
 final class LeaderRows implements RowSource {
-    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 96;
+    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
 
     private final StateStore store;
     private final ReadBudget budget;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * version such rows are never deleted, so a positive answer is cached.
  */
 final class ReferenceChecker {
-    private static final int CACHE_ENTRY_BYTES = 96;
+    private static final int CACHE_ENTRY_BYTES = 128;
 
     /** Receives null, or the error of the statement {@code statementIndex}. */
     interface Callback {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard's rows at one index: a later snapshot of the store, plus the before images of the entries in between. */
 final class PinnedState {
     private static final int LOG_READ_BYTES = 1 << 20;
-    private static final int UNDO_OVERHEAD_BYTES = 96;
+    private static final int UNDO_OVERHEAD_BYTES = 128;
     private static final int MAX_PAGE_BYTES = 4 << 20;
     private static final int MAX_ACTIVE_SCANS = 256;
 
