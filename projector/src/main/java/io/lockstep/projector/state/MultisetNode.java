@@ -148,7 +148,7 @@ final class MultisetNode extends StateEntry {
 
     @Override
     protected int estimateBytes() {
-        return 88 + values.length * (Long.BYTES + Integer.BYTES) + elements.length;
+        return 96 + values.length * (Long.BYTES + Integer.BYTES) + elements.length;
     }
 
     private int getStartOffset(int index) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * in a later slice, {@link #pin} it.
  */
 public abstract class StateEntry {
-    /** The entry, its key array, and its slots in the hash table and the queues. */
-    private static final int OVERHEAD_BYTES = 88;
+    /** The entry, its key array, and its slots in the hash table and the queues, with 8-byte references. */
+    private static final int OVERHEAD_BYTES = 120;
 
     final StateTable<?> table;
     final long fingerprint;
