@@ -40,7 +40,24 @@ We expected wrong rows from the projector and the view store. The seeds found no
 
 ## Planted bugs
 
-`testing/check-planted-bugs.sh` plants each bug of `testing/planted-bugs.txt` and requires a test to fail.
+`testing/check-planted-bugs.sh` plants each bug of `testing/planted-bugs.txt` and requires a test to fail. All 18 are detected:
+eight by the tests of the `replication` module, and these by the cluster simulation.
+
+| Bug | Failing seeds |
+| --- | --- |
+| Acknowledge before fsync | 32 of 100 |
+| Commit without a quorum | 5 of 100 |
+| No restart rule | 2 of 100 |
+| A retried write is applied again | 15 of 100 |
+| The token omits a write (P2) | 100 of 100 |
+| A view publishes a cut early (P3) | 97 of 100 |
+| The token omits a read (P4) | 8 of 100 |
+| A build skips a shard (P5) | 24 of 30 |
+| No admission for the session (P6) | 4 of 100 |
+| No admission for references (P6) | 1 of 100 |
+
+The exercise found two weak tests. The last bug survived 100 seeds until the clients ordered each product right after creating it. And two
+scripted counterexamples passed with the broken rule, because they gave the restarted replica no time to copy a log.
 
 A bug that needs a lost disk or a partition at the right instant shows in only a few seeds of 100, so the 40 seeds of CI are a smoke test.
 Run thousands after a change to recovery.

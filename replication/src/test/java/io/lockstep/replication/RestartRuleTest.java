@@ -36,7 +36,7 @@ class RestartRuleTest {
         List<Envelope> voteRequestToC = group.holdMessagesTo(C);
         group.exchangeMessages(A, B);
         group.restartWithEmptyDisk(B);
-        group.exchangeMessages(B, C, D, E);
+        group.runRecovery(B, C, D, E);
         group.deliverMessages(voteRequestToC);
         group.exchangeMessages(A, C);
         group.runElection(D, B, E);
@@ -50,7 +50,7 @@ class RestartRuleTest {
         List<Envelope> appendToC = group.holdMessagesTo(C);
         group.exchangeMessages(A, B);
         group.restartWithEmptyDisk(B);
-        group.exchangeMessages(B, C, D, E);
+        group.runRecovery(B, C, D, E);
         group.deliverMessages(appendToC);
         group.exchangeMessages(A, C);
         group.runElection(D, B, E);
@@ -65,7 +65,7 @@ class RestartRuleTest {
         group.exchangeMessages(A, B, C);
         group.restartWithEmptyDisk(B);
         group.restartWithEmptyDisk(C);
-        group.exchangeMessages(B, C, D, E);
+        group.runRecovery(B, C, D, E);
         group.runElection(D, B, E);
         assertThat(group.isCommitted(entry)).isTrue();
         assertThat(group.listLeaders()).containsExactly(A);
@@ -152,7 +152,7 @@ class RestartRuleTest {
         group.exchangeMessages(A, B);
         group.restartWithEmptyDisk(B);
         List<Envelope> queryToA = group.holdMessagesTo(A);
-        group.exchangeMessages(B, C, D, E);
+        group.runRecovery(B, C, D, E);
         group.deliverMessages(voteRequestToD);
         group.exchangeMatching(envelope -> envelope.destinationId() == A);
         assertThat(group.listLeaders()).containsExactly(A);

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /** Bare {@link RaftReplica}s whose every tick and message a test schedules. Safety is checked after each step. */
 final class ScriptedGroup {
     private static final int LEADER_EXPIRY_TICKS = 7;
+    private static final int RECOVERY_TICKS = 5;
     private static final int MAX_CAMPAIGN_TICKS = 30;
 
     private final Simulation simulation = new Simulation(1);
@@ -103,6 +104,15 @@ final class ScriptedGroup {
         }
         deliverMatching(isPreVote.and(matchNodes(Ints.concat(new int[] {candidateId}, voterIds))));
         holdMessages(isPreVote);
+    }
+
+    /** Gives {@code nodeId} enough ticks to query {@code peerIds} and to copy a log from them. */
+    void runRecovery(int nodeId, int... peerIds) {
+        for (int i = 0; i < RECOVERY_TICKS; i++) {
+            tickNode(nodeId, 1);
+            exchangeMatching(matchNodes(Ints.concat(new int[] {nodeId}, peerIds))
+                    .and(envelope -> !(envelope.message() instanceof VoteRequest)));
+        }
     }
 
     void runElection(int candidateId, int... voterIds) {
