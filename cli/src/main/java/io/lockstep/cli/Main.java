@@ -1,5 +1,9 @@
 package io.lockstep.cli;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+
 import io.lockstep.bench.BenchCommand;
 import io.lockstep.cli.backup.BackupCommand;
 import io.lockstep.cli.backup.RestoreCommand;
@@ -57,11 +61,17 @@ public final class Main implements IVersionProvider {
     private static int reportError(Exception error) {
         Throwable cause = error instanceof ExecutionException && error.getCause() != null ? error.getCause() : error;
         switch (cause) {
-            case FileSystemException _ -> System.err.println("lockstep: " + cause);
+            case FileSystemException failure -> System.err.println("lockstep: " + describeFailure(failure));
             case IOException _, SQLException _, IllegalArgumentException _, SqlException _ ->
                 System.err.println("lockstep: " + cause.getMessage());
             default -> LoggerFactory.getLogger(Main.class).error("The command failed", cause);
         }
         return ERROR_EXIT_CODE;
     }
+
+private static String describeFailure(FileSystemException failure) { return switch (failure) {
+case NoSuchFileException _ -> failure.getFile() + " does not exist";
+case FileAlreadyExistsException _ -> "the file " + failure.getFile() + " already exists";
+case AccessDeniedException _ -> "permission denied for " + failure.getFile();
+default -> failure.toString(); }; }
 }

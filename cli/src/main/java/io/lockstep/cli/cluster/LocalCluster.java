@@ -72,10 +72,12 @@ public final class LocalCluster {
     public static LocalCluster configure(Path directory, Map<String, String> options) throws IOException {
         boolean exists = Files.exists(directory.resolve(SETTINGS_FILE));
         Properties settings = exists ? open(directory).settings : createDefaultSettings();
+// A first start that failed, for example on a port in use, must not fix the settings.
+boolean hasData = exists && open(directory).nodes.stream().anyMatch(LocalNode::hasDataDirectory);
         options.forEach((name, value) -> {
             Object previous = settings.setProperty(name, value);
             checkArgument(
-                    !exists || List.of("node-memory", "pin-cpus").contains(name) || value.equals(previous),
+                    !hasData || List.of("node-memory", "pin-cpus").contains(name) || value.equals(previous),
                     "the cluster in %s was created with --%s %s, not %s",
                     directory,
                     name,
@@ -86,11 +88,13 @@ public final class LocalCluster {
                 new LocalCluster(Files.createDirectories(directory).toRealPath(), settings);
         var _ = cluster.getNodeMemory();
         if (!exists) {
-            String password = generateSecret();
-            writePrivateFile(directory.resolve("password"), password);
-            writePrivateFile(directory.resolve("cluster-secret"), generateSecret());
-            writePrivateFile(cluster.urlFile(), formatUrl(password, cluster.nodes.subList(0, 1)));
-        }
+for (String name : List.of("password", "cluster-secret", "url")) {
+checkArgument(!Files.exists(directory.resolve(name)), "a new cluster would overwrite %s; choose another --data-dir", directory.resolve(name));
+}
+writePrivateFile(directory.resolve("password"), generateSecret());
+writePrivateFile(directory.resolve("cluster-secret"), generateSecret());
+}
+if (!hasData) { writePrivateFile(cluster.urlFile(), formatUrl(cluster.readPassword(), cluster.nodes.subList(0, 1))); }
         if (!exists || !options.isEmpty()) {
             PropertyFiles.write(directory.resolve(SETTINGS_FILE), settings);
         }
@@ -107,8 +111,9 @@ public final class LocalCluster {
 
     /** Returns a URL that names every node. */
     public String readMultiHostUrl() throws IOException {
-        return formatUrl(Files.readString(directory.resolve("password")).strip(), nodes);
-    }
+        return formatUrl(readPassword(), nodes); }
+
+private String readPassword() throws IOException { return Files.readString(directory.resolve("password")).strip(); }
 
     public List<LocalNode.Status> getStatus() {
         return nodes.parallelStream().map(LocalNode::getStatus).toList();
@@ -123,7 +128,8 @@ public final class LocalCluster {
         List<LocalNode> stoppedNodes = nodes.stream()
                 .filter(node -> node.findProcess().isEmpty() && !dataLoss.isLost(node.id()))
                 .toList();
-        Map<LocalNode, Process> processes = new LinkedHashMap<>();
+        for (LocalNode node : stoppedNodes) { node.checkPortsAreFree(); }
+Map<LocalNode, Process> processes = new LinkedHashMap<>();
         try {
             for (LocalNode node : stoppedNodes) {
                 processes.put(node, node.start(createNodeConfig(node.id()), dataLoss.toArguments()));

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.protocol.shard.ShardPlan;
+
 import io.lockstep.gateway.session.SchemaPublisher.Validation;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -51,25 +53,27 @@ public final class SchemaChanges {
                     .withHint("Commit the schema change first.");
         }
         // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
-        if (!session.settings().isPerKey()
-                && followsRowChanges
-                && before.tables().stream()
-                        .anyMatch(table ->
-                                table.revision() != after.getTable(table.id()).revision())) {
-            throw new SqlException(
-                            SqlState.ACTIVE_SQL_TRANSACTION,
-                            "cannot access a changed relation after a write and an ALTER TABLE in the same transaction block")
-                    .withHint("Move the ALTER TABLE before the first write, or SET lockstep.atomicity = 'per_key'.");
-        }
-        CompletableFuture<Void> earlierWrites = session.settings().isPerKey() && followsRowChanges
-                ? session.transaction().commitWritesEarly()
-                : Futures.DONE;
+boolean abortsRowChanges = changesUsedTable();
+if (abortsRowChanges && !session.settings().isPerKey()) {
+throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION,
+"cannot access a changed relation, because this transaction block has altered, indexed or referenced a table after using its rows")
+.withHint("Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
+}
+CompletableFuture<Void> earlierWrites = abortsRowChanges ? session.transaction().commitWritesEarly() : Futures.DONE;
         return earlierWrites
                 .thenCompose(_ -> publish())
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
     }
 
-    int size() {
+    /** Returns whether publishing invalidates a plan that the open shard transactions have run. */
+private boolean changesUsedTable() {
+Catalog before = steps.get(publishedCount).before;
+Catalog after = getLocalCatalog();
+return session.transaction().getUsedTableIds().intStream().anyMatch(id -> before.findTable(id) == null || after.findTable(id) == null
+|| !ShardPlan.listRelatedTables(before, id).equals(ShardPlan.listRelatedTables(after, id)));
+}
+
+int size() {
         return steps.size();
     }
 
@@ -83,20 +87,21 @@ public final class SchemaChanges {
 
     /**
      * Commits a transaction that also has row changes. The schema goes first if it can, because it is the part that may
-     * fail, and a migration tool's version row must not outlive it. Rows that were written under the old schema go first,
-     * since the change could abort them.
+     * fail, and a migration tool's version row must not outlive it. Rows that were written under the old schema go first
+     * if the change would abort them or cannot be undone.
      */
     CompletableFuture<Void> commitWith(Supplier<CompletableFuture<Void>> commitRows) {
         if (!hasUnpublishedChanges()) {
             return commitRows.get();
         }
-        if (followsRowChanges) {
+        boolean isReversible = CatalogUndo.isReversible(steps.get(publishedCount).before, getLocalCatalog());
+if (followsRowChanges && (!isReversible || changesUsedTable())) {
             return commitRows
                     .get()
                     .thenRun(compensations::clear)
                     .thenCompose(_ -> runAfterPartialCommit(this::publish, "the transaction's row changes"));
         }
-        boolean isReversible = CatalogUndo.isReversible(steps.get(publishedCount).before, getLocalCatalog());
+        
         return session.transaction()
                 .flush()
                 .thenCompose(_ -> isReversible

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -43,7 +45,7 @@ public final class Transaction {
     private @Nullable WriteSet writes;
     private @Nullable SchemaChanges schemaChanges;
     private @Nullable Snapshot snapshot;
-    private boolean hasCommittedEarly;
+    private boolean hasCommittedEarly; private boolean hasCommittedSchema;
 
     Transaction(Session session) {
         this.session = session;
@@ -138,7 +140,9 @@ public final class Transaction {
         return writes == null ? Set.of() : writes.keys();
     }
 
-    /** Queues {@code call}, or only the lock if it is null, until the next {@link #flush} or {@link #commit}. */
+    IntSet getUsedTableIds() { return writes == null ? IntSet.of() : writes.usedTableIds(); }
+
+/** Queues {@code call}, or only the lock if it is null, until the next {@link #flush} or {@link #commit}. */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
         if (writes == null) {
             writes = new WriteSet(session);
@@ -176,7 +180,11 @@ public final class Transaction {
         return hasCommittedEarly ? PartialCommits.describe(error, "earlier writes of this transaction") : error;
     }
 
-    public boolean isQueueFull() {
+    
+    /** Records that DDL outside a block took effect, so that the failure of a later statement warns about it. */
+public void recordSchemaCommit() { hasCommittedSchema = true; }
+
+public boolean isQueueFull() {
         return writes != null && writes.isFull();
     }
 
@@ -220,7 +228,8 @@ public final class Transaction {
         if (writes != null) {
             writes.rollBackTo(NO_KEYS);
         }
-        if (hasCommittedEarly) {
+        if (hasCommittedSchema) { session.sendWarning(SqlState.WARNING, "the preceding schema changes stay committed, because they ran outside a transaction block"); }
+if (hasCommittedEarly) {
             session.sendWarning(
                     SqlState.WARNING,
                     "rows of this transaction stay committed, because a bulk write or a schema change committed them early");
@@ -342,7 +351,7 @@ public final class Transaction {
         writes = null;
         schemaChanges = null;
         snapshot = null;
-        hasCommittedEarly = false;
+        hasCommittedEarly = false; hasCommittedSchema = false;
         return session.releaseTransactionLocks();
     }
 

@@ -1,5 +1,8 @@
 package io.lockstep.gateway.session;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
@@ -49,7 +52,7 @@ final class WriteSet {
 
     private final Session session;
     private final SequencedMap<ByteKey, Participant> participants = LinkedHashMap.newLinkedHashMap(1);
-    private int unsentCallCount;
+    private final IntSet usedTableIds = new IntArraySet(4); private int unsentCallCount;
     private long unsentBytes;
 
     private boolean hasFailedStatement;
@@ -64,7 +67,9 @@ final class WriteSet {
         return participants.keySet();
     }
 
-    /** Queues {@code call}, or only the acquisition of the lock if it is null. */
+    IntSet usedTableIds() { return usedTableIds; }
+
+/** Queues {@code call}, or only the acquisition of the lock if it is null. */
     void add(ByteKey key, @Nullable ShardCall call) {
         Participant participant = participants.get(key);
         if (participant == null) {
@@ -77,7 +82,7 @@ final class WriteSet {
             participants.put(key, participant);
         }
         if (call != null) {
-            participant.unsentCalls.add(call);
+            participant.unsentCalls.add(call); usedTableIds.add(call.statement().plan().tableId());
             participant.hasWrites |= call.isWrite();
             unsentCallCount++;
             unsentBytes += call.estimateBytes();

@@ -45,7 +45,7 @@ final class AdminCommands {
         }
         return transaction
                 .commitWritesEarly()
-                .thenCompose(_ -> SchemaPublisher.publish(session, change, null, validations));
+                .thenCompose(_ -> SchemaPublisher.publish(session, change, null, validations)).thenRun(transaction::recordSchemaCommit);
     }
 
     static CompletableFuture<Void> refreshView(Session session, int viewId) {
