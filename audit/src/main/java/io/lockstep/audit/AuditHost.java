@@ -12,12 +12,17 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.executor.MemoryPool;
+import java.util.List;
 
 /** The audit of one node: workers for audits on demand, and the scheduler of the continuous audit. */
 public final class AuditHost {
     private AuditHost() {}
 
     public static void start(NodeRuntime runtime, ClusterView cluster, long memoryBudgetBytes) {
+        // Prometheus detects the first difference only if it has scraped the counter at zero.
+        for (String outcome : List.of("equal", "different", "failed")) {
+            runtime.metrics().counter(RelationAudit.OUTCOME_METRIC, "outcome", outcome);
+        }
         MemoryPool memory = new MemoryPool(memoryBudgetBytes);
         for (int i = 0; i < AuditPlacement.WORKERS_PER_NODE; i++) {
             int lane = Service.AUDIT.lane() + i;

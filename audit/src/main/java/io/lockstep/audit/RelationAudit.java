@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * <p>A background audit cannot do steps 2 and 4, so it hands a difference over to a detailed audit at a new cut.
  */
 final class RelationAudit {
+    static final String OUTCOME_METRIC = "lockstep.audits";
+
     private static final Logger LOG = LoggerFactory.getLogger(RelationAudit.class);
 
     private final AuditContext context;
@@ -175,9 +177,6 @@ final class RelationAudit {
     }
 
     private void countOutcome(String outcome) {
-        context.runtime()
-                .metrics()
-                .counter("lockstep.audits", "outcome", outcome)
-                .increment();
+        context.runtime().metrics().counter(OUTCOME_METRIC, "outcome", outcome).increment();
     }
 }

@@ -1,9 +1,5 @@
 package io.lockstep.cli;
 
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
-
 import io.lockstep.bench.BenchCommand;
 import io.lockstep.cli.backup.BackupCommand;
 import io.lockstep.cli.backup.RestoreCommand;
@@ -13,7 +9,10 @@ import io.lockstep.cli.demo.DemoCommand;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.sql.SqlException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
@@ -69,9 +68,12 @@ public final class Main implements IVersionProvider {
         return ERROR_EXIT_CODE;
     }
 
-private static String describeFailure(FileSystemException failure) { return switch (failure) {
-case NoSuchFileException _ -> failure.getFile() + " does not exist";
-case FileAlreadyExistsException _ -> "the file " + failure.getFile() + " already exists";
-case AccessDeniedException _ -> "permission denied for " + failure.getFile();
-default -> failure.toString(); }; }
+    private static String describeFailure(FileSystemException failure) {
+        return switch (failure) {
+            case NoSuchFileException _ -> failure.getFile() + " does not exist";
+            case FileAlreadyExistsException _ -> "the file " + failure.getFile() + " already exists";
+            case AccessDeniedException _ -> "permission denied for " + failure.getFile();
+            default -> failure.toString();
+        };
+    }
 }

@@ -121,6 +121,18 @@ class InteractiveTransactionTest {
                 .isTrue();
     }
 
+    @Test
+    void continuesAfterAStalePlanIsReplaced() {
+        List<ShardStatement> stale = cluster.prepareAll("INSERT INTO history VALUES (1)");
+        cluster.applyDdl("ALTER TABLE history ADD note text");
+        assertThat(cluster.<ShardResult>await(callback -> transaction.execute(stale, OPTIONS, callback))
+                        .isStalePlan())
+                .isTrue();
+
+        assertThat(execute("INSERT INTO history VALUES (1)").error()).isNull();
+        assertThat(commit().committed()).isTrue();
+    }
+
     private ShardResult incrementWithLockTimeout() {
         return cluster.await(callback -> cluster.client.execute(
                 KEY, cluster.prepareAll(INCREMENT), new StatementOptions(0, null, 5000, 100), callback));

@@ -72,8 +72,8 @@ public final class LocalCluster {
     public static LocalCluster configure(Path directory, Map<String, String> options) throws IOException {
         boolean exists = Files.exists(directory.resolve(SETTINGS_FILE));
         Properties settings = exists ? open(directory).settings : createDefaultSettings();
-// A first start that failed, for example on a port in use, must not fix the settings.
-boolean hasData = exists && open(directory).nodes.stream().anyMatch(LocalNode::hasDataDirectory);
+        // A first start that failed, for example on a port in use, must not fix the settings.
+        boolean hasData = exists && open(directory).nodes.stream().anyMatch(LocalNode::hasDataDirectory);
         options.forEach((name, value) -> {
             Object previous = settings.setProperty(name, value);
             checkArgument(
@@ -88,13 +88,18 @@ boolean hasData = exists && open(directory).nodes.stream().anyMatch(LocalNode::h
                 new LocalCluster(Files.createDirectories(directory).toRealPath(), settings);
         var _ = cluster.getNodeMemory();
         if (!exists) {
-for (String name : List.of("password", "cluster-secret", "url")) {
-checkArgument(!Files.exists(directory.resolve(name)), "a new cluster would overwrite %s; choose another --data-dir", directory.resolve(name));
-}
-writePrivateFile(directory.resolve("password"), generateSecret());
-writePrivateFile(directory.resolve("cluster-secret"), generateSecret());
-}
-if (!hasData) { writePrivateFile(cluster.urlFile(), formatUrl(cluster.readPassword(), cluster.nodes.subList(0, 1))); }
+            for (String name : List.of("password", "cluster-secret", "url")) {
+                checkArgument(
+                        !Files.exists(directory.resolve(name)),
+                        "a new cluster would overwrite %s; choose another --data-dir",
+                        directory.resolve(name));
+            }
+            writePrivateFile(directory.resolve("password"), generateSecret());
+            writePrivateFile(directory.resolve("cluster-secret"), generateSecret());
+        }
+        if (!hasData) {
+            writePrivateFile(cluster.urlFile(), formatUrl(cluster.readPassword(), cluster.nodes.subList(0, 1)));
+        }
         if (!exists || !options.isEmpty()) {
             PropertyFiles.write(directory.resolve(SETTINGS_FILE), settings);
         }
@@ -111,9 +116,12 @@ if (!hasData) { writePrivateFile(cluster.urlFile(), formatUrl(cluster.readPasswo
 
     /** Returns a URL that names every node. */
     public String readMultiHostUrl() throws IOException {
-        return formatUrl(readPassword(), nodes); }
+        return formatUrl(readPassword(), nodes);
+    }
 
-private String readPassword() throws IOException { return Files.readString(directory.resolve("password")).strip(); }
+    private String readPassword() throws IOException {
+        return Files.readString(directory.resolve("password")).strip();
+    }
 
     public List<LocalNode.Status> getStatus() {
         return nodes.parallelStream().map(LocalNode::getStatus).toList();
@@ -128,8 +136,10 @@ private String readPassword() throws IOException { return Files.readString(direc
         List<LocalNode> stoppedNodes = nodes.stream()
                 .filter(node -> node.findProcess().isEmpty() && !dataLoss.isLost(node.id()))
                 .toList();
-        for (LocalNode node : stoppedNodes) { node.checkPortsAreFree(); }
-Map<LocalNode, Process> processes = new LinkedHashMap<>();
+        for (LocalNode node : stoppedNodes) {
+            node.checkPortsAreFree();
+        }
+        Map<LocalNode, Process> processes = new LinkedHashMap<>();
         try {
             for (LocalNode node : stoppedNodes) {
                 processes.put(node, node.start(createNodeConfig(node.id()), dataLoss.toArguments()));

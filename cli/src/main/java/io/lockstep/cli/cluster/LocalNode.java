@@ -78,19 +78,21 @@ public record LocalNode(Path clusterDirectory, int id, int sqlPort, int peerPort
         }
     }
 
-    boolean hasDataDirectory() { return Files.exists(resolveFile("")); }
+    boolean hasDataDirectory() {
+        return Files.exists(resolveFile(""));
+    }
 
-void checkPortsAreFree() throws IOException, InterruptedException {
+    void checkPortsAreFree() throws IOException, InterruptedException {
         awaitExit();
         for (int port : List.of(sqlPort, peerPort, httpPort)) {
             if (isListening(port)) {
                 throw new IOException("port " + port + " of node " + id + " is in use by another program; see --port");
             }
         }
-        }
+    }
 
-Process start(Properties config, List<String> arguments) throws IOException {
-config.setProperty("node-id", Integer.toString(id));
+    Process start(Properties config, List<String> arguments) throws IOException {
+        config.setProperty("node-id", Integer.toString(id));
         config.setProperty("data-dir", resolveFile("").toString());
         config.setProperty("sql-port", Integer.toString(sqlPort));
         config.setProperty("peer-port", Integer.toString(peerPort));

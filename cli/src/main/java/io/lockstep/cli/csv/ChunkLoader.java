@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lockstep.cli.transfer.Database;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.type.TextFormat;
 import java.io.ByteArrayInputStream;
@@ -19,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.postgresql.util.PSQLException;
 
 /** The second pass of an import: writes chunks of validated rows. Thread-safe. */
 final class ChunkLoader {
@@ -31,9 +33,11 @@ final class ChunkLoader {
     private final List<Integer> columns;
     private final RowConverter converter;
     private final ImportJournal journal;
+    private final boolean skipsExistingRows;
     private final AtomicLong insertedRowCount = new AtomicLong();
 
-    ChunkLoader(ColumnMapping mapping, RowConverter converter, ImportJournal journal) {
+    ChunkLoader(ColumnMapping mapping, RowConverter converter, ImportJournal journal, boolean skipsExistingRows) {
+        this.skipsExistingRows = skipsExistingRows;
         this.table = mapping.table();
         this.columns = mapping.listColumns();
         this.converter = converter;
@@ -74,15 +78,33 @@ final class ChunkLoader {
                 lines);
         journal.markStarted(chunk.index());
         try {
-            insertedRowCount.addAndGet(wasInterrupted ? insertMissingRows(database, chunk) : copyRows(database, chunk));
+            insertedRowCount.addAndGet(
+                    wasInterrupted || skipsExistingRows
+                            ? insertMissingRows(database, chunk)
+                            : copyRows(database, chunk));
         } catch (SQLException e) {
+            boolean mayHaveWritten = mayHaveWritten(e);
+            if (!mayHaveWritten) {
+                journal.markAborted(chunk.index());
+            }
+            String advice = !mayHaveWritten
+                    ? "Nothing in these lines was written. Run the same command to resume; --skip-existing skips rows whose key exists."
+                    : columns.containsAll(table.primaryKey())
+                            ? "Run the same command to resume; rows in these lines whose key exists are then skipped."
+                            : "The import cannot resume, because the file lacks the primary key.";
             throw new SQLException(
-                    "the import stopped in " + lines + ": " + e.getMessage()
-                            + "\nRun the same command to resume; rows in these lines whose key exists are then skipped.",
-                    e.getSQLState(),
-                    e);
+                    "the import stopped in " + lines + ": " + e.getMessage() + "\n" + advice, e.getSQLState(), e);
         }
         journal.markFinished(chunk.index());
+    }
+
+    /** Only a server error other than 08007 states the outcome, and its message names any committed part. */
+    private static boolean mayHaveWritten(SQLException failure) {
+        return !(failure instanceof PSQLException driverFailure)
+                || driverFailure.getServerErrorMessage() == null
+                || !"ERROR".equals(driverFailure.getServerErrorMessage().getSeverity())
+                || SqlState.TRANSACTION_RESOLUTION_UNKNOWN.equals(failure.getSQLState())
+                || String.valueOf(failure.getMessage()).contains("already committed");
     }
 
     private long copyRows(Database database, Chunk chunk) throws IOException, SQLException {

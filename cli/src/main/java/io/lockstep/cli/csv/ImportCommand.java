@@ -63,6 +63,9 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--ignore-extra-columns", description = "Skip the columns that the table does not have.")
     boolean ignoresExtraColumns;
 
+    @Option(names = "--skip-existing", description = "Skip the rows whose primary key the table already has.")
+    boolean skipsExistingRows;
+
     @Option(names = "--journal", description = "File that records the progress (default: FILE.import-journal).")
     @Nullable
     Path journalPath;
@@ -120,7 +123,7 @@ public final class ImportCommand implements Callable<Integer> {
         ImportJournal journal = new ImportJournal(
                 journalPath != null ? journalPath : Path.of(path + ".import-journal"),
                 computeIdentity(mapping.table()));
-        ChunkLoader loader = new ChunkLoader(mapping, converter, journal);
+        ChunkLoader loader = new ChunkLoader(mapping, converter, journal, skipsExistingRows);
         try (Stream<CsvFile.Row> rows = file.readDataRows();
                 RowProgress progress = new RowProgress("Importing", rowCount)) {
             ParallelLoader.loadAll(

@@ -2,22 +2,23 @@ package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashSet;
-import java.util.Set;
 
 /**
  * Records which chunks of an import have started and finished, so that another run can resume. The first line
- * identifies the import, and each later line is {@code started N} or {@code finished N}. Thread-safe.
+ * identifies the import, and each later line is {@code started N}, {@code finished N} or, if the chunk
+ * failed without writing a row, {@code aborted N}. Thread-safe.
  */
 final class ImportJournal {
     private static final String FORMAT = "lockstep-import 1 ";
 
     private final Path path;
-    private final Set<String> earlierLines = new HashSet<>();
+    private final Multiset<String> earlierLines = HashMultiset.create();
 
     /** Opens the journal at {@code path}, which must be absent or belong to the import {@code identity}. */
     ImportJournal(Path path, String identity) throws IOException {
@@ -26,7 +27,7 @@ final class ImportJournal {
             earlierLines.addAll(Files.readAllLines(path));
             checkArgument(
                     earlierLines.contains(FORMAT + identity),
-                    "%s records an unfinished import of other content or into another table; delete it to start again",
+                    "%s records an unfinished import of other content or into another table; delete it to start again, with --skip-existing to keep the imported rows",
                     path);
         } else {
             appendLine(FORMAT + identity);
@@ -34,7 +35,7 @@ final class ImportJournal {
     }
 
     boolean wasStarted(int chunkIndex) {
-        return earlierLines.contains("started " + chunkIndex);
+        return earlierLines.count("started " + chunkIndex) > earlierLines.count("aborted " + chunkIndex);
     }
 
     boolean wasFinished(int chunkIndex) {
@@ -47,6 +48,10 @@ final class ImportJournal {
 
     void markFinished(int chunkIndex) throws IOException {
         appendLine("finished " + chunkIndex);
+    }
+
+    void markAborted(int chunkIndex) throws IOException {
+        appendLine("aborted " + chunkIndex);
     }
 
     void delete() throws IOException {

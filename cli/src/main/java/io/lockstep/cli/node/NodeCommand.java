@@ -1,6 +1,7 @@
 package io.lockstep.cli.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
@@ -19,7 +20,6 @@ import io.lockstep.server.NodeProcess;
 import io.lockstep.server.ProcessConfig;
 import io.lockstep.server.ProcessConfig.ListenAddresses;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -233,6 +234,12 @@ public final class NodeCommand implements Callable<Integer> {
                 descriptor.peerAddress(),
                 new ClusterSecret(readSecret("cluster-secret", clusterSecretFile)),
                 peerTlsOnLoopback);
+        if (certificateFile == null && !listen.sql().getAddress().isLoopbackAddress()) {
+            LoggerFactory.getLogger(NodeCommand.class)
+                    .warn(
+                            "Statements and rows are unencrypted on {}; give --tls-certificate and --tls-key",
+                            listenHost);
+        }
         return new ProcessConfig(
                 node, dataDirectory, loopCount, loopCpus, memory, peers, seeds, listen, loadClientTls());
     }
@@ -246,9 +253,7 @@ public final class NodeCommand implements Callable<Integer> {
         checkArgument(
                 (certificateFile == null) == (keyFile == null),
                 "--tls-certificate and --tls-key must be given together");
-        return certificateFile == null
-                ? null
-                : SslContextBuilder.forServer(certificateFile, keyFile).build();
+        return certificateFile == null ? null : ClientTls.loadContext(certificateFile, requireNonNull(keyFile));
     }
 
     private static String readSecret(String name, @Nullable Path file) throws IOException {

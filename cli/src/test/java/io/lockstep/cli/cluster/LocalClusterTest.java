@@ -1,29 +1,33 @@
 package io.lockstep.cli.cluster;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class LocalClusterTest {
-@Test void settingsCanChangeUntilANodeHasData(@TempDir Path directory) throws IOException {
-LocalCluster.configure(directory, Map.of("port", "6000"));
-LocalCluster cluster = LocalCluster.configure(directory, Map.of("port", "7000"));
-assertThat(Files.readString(cluster.urlFile())).contains(":7000/");
+    @Test
+    void settingsCanChangeUntilANodeHasData(@TempDir Path directory) throws IOException {
+        LocalCluster.configure(directory, Map.of("port", "6000"));
+        LocalCluster cluster = LocalCluster.configure(directory, Map.of("port", "7000"));
+        assertThat(Files.readString(cluster.urlFile())).contains(":7000/");
 
-Files.createDirectory(directory.resolve("node-1"));
+        Files.createDirectory(directory.resolve("node-1"));
 
-assertThatThrownBy(() -> LocalCluster.configure(directory, Map.of("port", "8000"))).hasMessageContaining("was created with --port 7000");
-}
+        assertThatThrownBy(() -> LocalCluster.configure(directory, Map.of("port", "8000")))
+                .hasMessageContaining("was created with --port 7000");
+    }
 
-@Test void newClusterOverwritesNoFile(@TempDir Path directory) throws IOException {
-Path existing = Files.writeString(directory.resolve("password"), "unrelated");
+    @Test
+    void newClusterOverwritesNoFile(@TempDir Path directory) throws IOException {
+        Path existing = Files.writeString(directory.resolve("password"), "unrelated");
 
-assertThatThrownBy(() -> LocalCluster.configure(directory, Map.of())).hasMessageContaining("would overwrite");
-assertThat(existing).hasContent("unrelated");
-}
+        assertThatThrownBy(() -> LocalCluster.configure(directory, Map.of())).hasMessageContaining("would overwrite");
+        assertThat(existing).hasContent("unrelated");
+    }
 }

@@ -1,8 +1,7 @@
 package io.lockstep.gateway.session;
 
-import io.lockstep.protocol.shard.ShardPlan;
-
 import io.lockstep.gateway.session.SchemaPublisher.Validation;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -53,27 +52,34 @@ public final class SchemaChanges {
                     .withHint("Commit the schema change first.");
         }
         // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
-boolean abortsRowChanges = changesUsedTable();
-if (abortsRowChanges && !session.settings().isPerKey()) {
-throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION,
-"cannot access a changed relation, because this transaction block has altered, indexed or referenced a table after using its rows")
-.withHint("Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
-}
-CompletableFuture<Void> earlierWrites = abortsRowChanges ? session.transaction().commitWritesEarly() : Futures.DONE;
+        boolean abortsRowChanges = changesUsedTable();
+        if (abortsRowChanges && !session.settings().isPerKey()) {
+            throw new SqlException(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "cannot access a changed relation, because this transaction block has altered, indexed or referenced a table after using its rows")
+                    .withHint(
+                            "Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
+        }
+        CompletableFuture<Void> earlierWrites =
+                abortsRowChanges ? session.transaction().commitWritesEarly() : Futures.DONE;
         return earlierWrites
                 .thenCompose(_ -> publish())
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
     }
 
     /** Returns whether publishing invalidates a plan that the open shard transactions have run. */
-private boolean changesUsedTable() {
-Catalog before = steps.get(publishedCount).before;
-Catalog after = getLocalCatalog();
-return session.transaction().getUsedTableIds().intStream().anyMatch(id -> before.findTable(id) == null || after.findTable(id) == null
-|| !ShardPlan.listRelatedTables(before, id).equals(ShardPlan.listRelatedTables(after, id)));
-}
+    private boolean changesUsedTable() {
+        Catalog before = steps.get(publishedCount).before;
+        Catalog after = getLocalCatalog();
+        return session.transaction()
+                .getUsedTableIds()
+                .intStream()
+                .anyMatch(id -> before.findTable(id) == null
+                        || after.findTable(id) == null
+                        || !ShardPlan.listRelatedTables(before, id).equals(ShardPlan.listRelatedTables(after, id)));
+    }
 
-int size() {
+    int size() {
         return steps.size();
     }
 
@@ -95,13 +101,13 @@ int size() {
             return commitRows.get();
         }
         boolean isReversible = CatalogUndo.isReversible(steps.get(publishedCount).before, getLocalCatalog());
-if (followsRowChanges && (!isReversible || changesUsedTable())) {
+        if (followsRowChanges && (!isReversible || changesUsedTable())) {
             return commitRows
                     .get()
                     .thenRun(compensations::clear)
                     .thenCompose(_ -> runAfterPartialCommit(this::publish, "the transaction's row changes"));
         }
-        
+
         return session.transaction()
                 .flush()
                 .thenCompose(_ -> isReversible

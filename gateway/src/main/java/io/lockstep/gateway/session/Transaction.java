@@ -1,7 +1,5 @@
 package io.lockstep.gateway.session;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -13,6 +11,7 @@ import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.ByteKey;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +44,8 @@ public final class Transaction {
     private @Nullable WriteSet writes;
     private @Nullable SchemaChanges schemaChanges;
     private @Nullable Snapshot snapshot;
-    private boolean hasCommittedEarly; private boolean hasCommittedSchema;
+    private boolean hasCommittedEarly;
+    private boolean hasCommittedSchema;
 
     Transaction(Session session) {
         this.session = session;
@@ -140,9 +140,11 @@ public final class Transaction {
         return writes == null ? Set.of() : writes.keys();
     }
 
-    IntSet getUsedTableIds() { return writes == null ? IntSet.of() : writes.usedTableIds(); }
+    IntSet getUsedTableIds() {
+        return writes == null ? IntSet.of() : writes.usedTableIds();
+    }
 
-/** Queues {@code call}, or only the lock if it is null, until the next {@link #flush} or {@link #commit}. */
+    /** Queues {@code call}, or only the lock if it is null, until the next {@link #flush} or {@link #commit}. */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
         if (writes == null) {
             writes = new WriteSet(session);
@@ -180,11 +182,12 @@ public final class Transaction {
         return hasCommittedEarly ? PartialCommits.describe(error, "earlier writes of this transaction") : error;
     }
 
-    
     /** Records that DDL outside a block took effect, so that the failure of a later statement warns about it. */
-public void recordSchemaCommit() { hasCommittedSchema = true; }
+    public void recordSchemaCommit() {
+        hasCommittedSchema = true;
+    }
 
-public boolean isQueueFull() {
+    public boolean isQueueFull() {
         return writes != null && writes.isFull();
     }
 
@@ -228,8 +231,12 @@ public boolean isQueueFull() {
         if (writes != null) {
             writes.rollBackTo(NO_KEYS);
         }
-        if (hasCommittedSchema) { session.sendWarning(SqlState.WARNING, "the preceding schema changes stay committed, because they ran outside a transaction block"); }
-if (hasCommittedEarly) {
+        if (hasCommittedSchema) {
+            session.sendWarning(
+                    SqlState.WARNING,
+                    "the preceding schema changes stay committed, because they ran outside a transaction block");
+        }
+        if (hasCommittedEarly) {
             session.sendWarning(
                     SqlState.WARNING,
                     "rows of this transaction stay committed, because a bulk write or a schema change committed them early");
@@ -351,7 +358,8 @@ if (hasCommittedEarly) {
         writes = null;
         schemaChanges = null;
         snapshot = null;
-        hasCommittedEarly = false; hasCommittedSchema = false;
+        hasCommittedEarly = false;
+        hasCommittedSchema = false;
         return session.releaseTransactionLocks();
     }
 

@@ -1,8 +1,5 @@
 package io.lockstep.gateway.session;
 
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
@@ -11,6 +8,8 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -52,7 +51,8 @@ final class WriteSet {
 
     private final Session session;
     private final SequencedMap<ByteKey, Participant> participants = LinkedHashMap.newLinkedHashMap(1);
-    private final IntSet usedTableIds = new IntArraySet(4); private int unsentCallCount;
+    private final IntSet usedTableIds = new IntArraySet(4);
+    private int unsentCallCount;
     private long unsentBytes;
 
     private boolean hasFailedStatement;
@@ -67,9 +67,11 @@ final class WriteSet {
         return participants.keySet();
     }
 
-    IntSet usedTableIds() { return usedTableIds; }
+    IntSet usedTableIds() {
+        return usedTableIds;
+    }
 
-/** Queues {@code call}, or only the acquisition of the lock if it is null. */
+    /** Queues {@code call}, or only the acquisition of the lock if it is null. */
     void add(ByteKey key, @Nullable ShardCall call) {
         Participant participant = participants.get(key);
         if (participant == null) {
@@ -82,7 +84,8 @@ final class WriteSet {
             participants.put(key, participant);
         }
         if (call != null) {
-            participant.unsentCalls.add(call); usedTableIds.add(call.statement().plan().tableId());
+            participant.unsentCalls.add(call);
+            usedTableIds.add(call.statement().plan().tableId());
             participant.hasWrites |= call.isWrite();
             unsentCallCount++;
             unsentBytes += call.estimateBytes();

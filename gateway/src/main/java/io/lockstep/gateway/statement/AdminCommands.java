@@ -45,7 +45,8 @@ final class AdminCommands {
         }
         return transaction
                 .commitWritesEarly()
-                .thenCompose(_ -> SchemaPublisher.publish(session, change, null, validations)).thenRun(transaction::recordSchemaCommit);
+                .thenCompose(_ -> SchemaPublisher.publish(session, change, null, validations))
+                .thenRun(transaction::recordSchemaCommit);
     }
 
     static CompletableFuture<Void> refreshView(Session session, int viewId) {

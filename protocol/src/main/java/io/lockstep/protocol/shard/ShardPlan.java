@@ -31,11 +31,13 @@ public final class ShardPlan {
             @Nullable ScanQuery query) {}
 
     private final byte[] encoded;
-    private final UUID id; private final int tableId;
+    private final UUID id;
+    private final int tableId;
 
     private ShardPlan(Definition definition) {
         this.encoded = CODEC.encode(definition);
-        this.id = computeId(encoded); this.tableId = definition.tables().getFirst().id();
+        this.id = computeId(encoded);
+        this.tableId = definition.tables().getFirst().id();
     }
 
     public static ShardPlan ofWrite(Catalog catalog, WritePlan write) {
@@ -75,9 +77,11 @@ public final class ShardPlan {
         return new UUID(digest.getLong(), digest.getLong());
     }
 
-    public int tableId() { return tableId; }
+    public int tableId() {
+        return tableId;
+    }
 
-UUID id() {
+    UUID id() {
         return id;
     }
 

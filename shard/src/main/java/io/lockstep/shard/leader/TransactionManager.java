@@ -271,7 +271,8 @@ final class TransactionManager {
                                 "open transactions have exhausted the memory of shard " + shardId + "'s leader"));
                 return;
             }
-            if (!areValid(plans)) {
+            boolean isStale = !areValid(plans);
+            if (isStale) {
                 execution.failAt(0, ShardResult.STALE_PLAN);
             }
             List<StatementResult> results = execution.results();
@@ -287,7 +288,7 @@ final class TransactionManager {
             } else {
                 plans.stream()
                         .distinct()
-                        .filter(plan -> !transaction.usedPlans.contains(plan))
+                        .filter(plan -> !isStale && !transaction.usedPlans.contains(plan))
                         .forEach(transaction.usedPlans::add);
                 transaction.runningStep = null;
                 transaction.idleSinceNanos = services.loop.nowNanos();

@@ -1,8 +1,7 @@
 package io.lockstep.testing.session;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
@@ -58,29 +57,53 @@ class MigrationIT extends TwoSessionFixture {
         second.assertFails("23514", bind("UPDATE accounts SET balance = -1 WHERE id = @"));
     }
 
-    @Test void onlyDdlThatAffectsAWrittenTableIsRefused() throws Exception {
-first.execute("BEGIN", "CREATE TABLE parents (id int PRIMARY KEY)", "INSERT INTO parents VALUES (1)", "CREATE TABLE children (id int PRIMARY KEY REFERENCES parents)");
-first.assertFails("25001", "INSERT INTO children VALUES (1)");
+    @Test
+    void onlyDdlThatAffectsAWrittenTableIsRefused() throws Exception {
+        first.execute(
+                "BEGIN",
+                "CREATE TABLE parents (id int PRIMARY KEY)",
+                "INSERT INTO parents VALUES (1)",
+                "CREATE TABLE children (id int PRIMARY KEY REFERENCES parents)");
+        first.assertFails("25001", "INSERT INTO children VALUES (1)");
 
-first.execute("ROLLBACK", "CREATE TABLE unrelated (id bigint PRIMARY KEY)", "BEGIN", bind("UPDATE accounts SET balance = 1 WHERE id = @"), "ALTER TABLE unrelated ADD level int", bind("INSERT INTO unrelated VALUES (@, 2)"), "COMMIT");
-first.execute("BEGIN", bind("UPDATE accounts SET balance = 3 WHERE id = @"), "ALTER TABLE unrelated ADD CHECK (level > 2)");
-first.assertFails("23514", "COMMIT");
+        first.execute(
+                "ROLLBACK",
+                "CREATE TABLE unrelated (id bigint PRIMARY KEY)",
+                "BEGIN",
+                bind("UPDATE accounts SET balance = 1 WHERE id = @"),
+                "ALTER TABLE unrelated ADD level int",
+                bind("INSERT INTO unrelated VALUES (@, 2)"),
+                "COMMIT");
+        first.execute(
+                "BEGIN",
+                bind("UPDATE accounts SET balance = 3 WHERE id = @"),
+                "ALTER TABLE unrelated ADD CHECK (level > 2)");
+        first.assertFails("23514", "COMMIT");
 
-assertThat(first.query("SELECT balance, level FROM accounts JOIN unrelated USING (id)")).isEqualTo("1,2");
-}
+        assertThat(first.query("SELECT balance, level FROM accounts JOIN unrelated USING (id)"))
+                .isEqualTo("1,2");
+    }
 
-@Test void rollbackWarnsAboutWhatStaysCommitted() throws Exception {
-try (java.sql.Statement statement = first.connection().createStatement()) {
-assertThatThrownBy(() -> statement.execute("CREATE TABLE kept (id int PRIMARY KEY); SELECT 1 / 0")).hasMessageContaining("division by zero");
-assertThat(statement.getWarnings().getMessage()).contains("schema changes stay committed");
+    @Test
+    void rollbackWarnsAboutWhatStaysCommitted() throws Exception {
+        try (java.sql.Statement statement = first.connection().createStatement()) {
+            assertThatThrownBy(() -> statement.execute("CREATE TABLE kept (id int PRIMARY KEY); SELECT 1 / 0"))
+                    .hasMessageContaining("division by zero");
+            assertThat(statement.getWarnings().getMessage()).contains("schema changes stay committed");
 
-first.execute("SET lockstep.atomicity = 'per_key'", "BEGIN", "INSERT INTO kept VALUES (1)", "ALTER TABLE kept ADD level int", "INSERT INTO kept VALUES (2, 2)");
-statement.execute("ROLLBACK");
-assertThat(statement.getWarnings().getMessage()).contains("rows of this transaction stay committed");
-assertThat(first.query("TABLE kept")).isEqualTo("1");
-}}
+            first.execute(
+                    "SET lockstep.atomicity = 'per_key'",
+                    "BEGIN",
+                    "INSERT INTO kept VALUES (1)",
+                    "ALTER TABLE kept ADD level int",
+                    "INSERT INTO kept VALUES (2, 2)");
+            statement.execute("ROLLBACK");
+            assertThat(statement.getWarnings().getMessage()).contains("rows of this transaction stay committed");
+            assertThat(first.query("TABLE kept")).isEqualTo("1");
+        }
+    }
 
-private static boolean executeUnlessViolated(SqlSession session, String sql) {
+    private static boolean executeUnlessViolated(SqlSession session, String sql) {
         try {
             session.execute(sql);
             return true;

@@ -59,6 +59,28 @@ class ImportIT {
         assertThat(Path.of(file + ".import-journal")).doesNotExist();
     }
 
+    @Test
+    void fileWithoutKeysResumesAfterAFailureThatWroteNothing() throws IOException, SQLException {
+        cluster.execute("CREATE TABLE notes (id serial PRIMARY KEY, product bigint REFERENCES products)");
+        Path file = Files.writeString(directory.resolve("notes.csv"), "product\n3\n3\n");
+
+        assertThat(runImport("notes", file).output()).contains("Nothing in these lines was written");
+        cluster.execute("INSERT INTO products VALUES (3, 1)");
+
+        assertThat(runImport("notes", file).requireSuccess()).contains("Imported 2 rows");
+    }
+
+    @Test
+    void skipExistingKeepsExistingRows() throws IOException, SQLException {
+        Path file = Files.writeString(directory.resolve("products.csv"), "id,price\n1,9\n20,9\n");
+
+        Commands.runLockstep("import", "--skip-existing", "--url", cluster.getUrl(0), "products", file.toString())
+                .requireSuccess();
+
+        assertThat(LatestRows.queryRow(cluster, "SELECT sum(price) FROM products WHERE id IN (1, 20)"))
+                .isEqualTo("10");
+    }
+
     private static Commands.Result runImport(String table, Path file) {
         return Commands.runLockstep("import", "--url", cluster.getUrl(0, 1, 2), table, file.toString());
     }

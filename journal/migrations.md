@@ -1,0 +1,31 @@
+# Migrations
+
+## Constraints on existing rows
+
+A gateway checks the rows, publishes the constraint, and checks again for the rows written in between. At first the gateway
+also held the undo. That left an unchecked constraint in four cases: the gateway crashed; the publication timed out but took
+effect; another `ALTER TABLE` intervened; or one transaction added two constraints, so that the second undo named an
+outdated table revision.
+
+| Option | Verdict |
+| --- | --- |
+| Block writes during the check | Blocks a large table for minutes |
+| A `NOT VALID` flag in the catalog | Leaves the repair to the user, and `NOT NULL` and `UNIQUE` have no such flag in PostgreSQL 15 |
+| The controller records the change as tentative, and reverts it unless the gateway confirms | Chosen |
+
+The undo is derived from the catalogs before and after. If it would discard another session's change, or restore a constraint
+that was not enforced meanwhile, the controller removes only the new constraints and the error says so.
+
+## Flyway waits for itself
+
+Flyway inserts history row *n* on a second connection while migration *n* is open. If the migration has written shard key value
+*n*, the insert waits for its lock, and the idle timeout aborted the migration on every attempt.
+
+| Option | Verdict |
+| --- | --- |
+| Lock each table separately | Allows deadlocks, and adds work to every write |
+| Exempt the history table by name | Helps one tool under its default name |
+| At the idle timeout, release the lock but abort only when another owner uses a related table | Chosen |
+
+The other transaction is then ordered before the suspended one, which had not accessed its tables. Such a migration still waits
+5 s. The common path gains one test for an empty map.
