@@ -16,6 +16,12 @@ outdated table revision.
 The undo is derived from the catalogs before and after. If it would discard another session's change, or restore a constraint
 that was not enforced meanwhile, the controller removes only the new constraints and the error says so.
 
+## Rollback of published DDL
+
+A block that writes its new table has to publish it first. Other sessions could then write the table too, and a `ROLLBACK`
+dropped their acknowledged rows. The publication now carries a lock in the catalog, so every statement that can name the new
+table or column also sees the lock. It costs one more catalog version per such block.
+
 ## Flyway waits for itself
 
 Flyway inserts history row *n* on a second connection while migration *n* is open. If the migration has written shard key value

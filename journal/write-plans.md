@@ -19,7 +19,7 @@ shard key is computed once, so routing and storage cannot disagree.
 
 ## Costs
 
-- A shard does not know that two rows came from one `INSERT`, so `ON CONFLICT DO UPDATE` may update a row twice.
+- A shard does not know that two rows came from one `INSERT`, so the gateway has to find the duplicates of `ON CONFLICT DO UPDATE`.
 - The source is read before the lock. Shards evaluate the condition and the assignments again on the locked row, so
   `SET n = n + s.delta FROM s` loses no update. `SET n = (SELECT n + ...)` could, and is refused.
 - A hoisted expression is evaluated even in a `CASE` branch that is not taken.

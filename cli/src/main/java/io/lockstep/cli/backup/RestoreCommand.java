@@ -97,7 +97,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 List.of(),
                 List.of(),
                 catalog.sequences(),
-                catalog.users());
+                catalog.users(),
+                List.of());
     }
 
     private static void restoreCatalog(Database database, Catalog catalog) throws SQLException {

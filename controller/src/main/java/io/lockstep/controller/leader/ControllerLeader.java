@@ -148,6 +148,7 @@ public final class ControllerLeader {
         groups.updatePlacement();
         sessions.releaseOrphans();
         tentativeChanges.revertOrphans();
+        tentativeChanges.releaseOrphanedTableLocks();
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
         draft.recordViewLag(MILLISECONDS.toNanos(queries.computeCommonLagMillis()));

@@ -8,7 +8,9 @@ import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogUndo;
+import io.lockstep.sql.catalog.TableLock;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +82,18 @@ final class TentativeChanges {
                     revertChange(createRequestId(), change.key());
                 } catch (SqlException e) {
                     LOG.warn("The schema change was not fully reverted: {}", e.getMessage());
+                }
+            }
+        }
+    }
+
+    void releaseOrphanedTableLocks() {
+        for (TableLock lock : draft.metadata().catalog().tableLocks()) {
+            if (sessions.isOrphaned(new LedgerRecord.Session(lock.nodeId(), lock.incarnation(), 0))) {
+                try {
+                    builds.startChange(createRequestId(), new CatalogChange.UnlockTables(lock.ownerId()), null);
+                } catch (SqlException e) {
+                    LOG.warn("Cannot release the table locks of node {} yet: {}", lock.nodeId(), e.getMessage());
                 }
             }
         }

@@ -111,7 +111,8 @@ public final class SystemViews {
                         catalog.views(),
                         catalog.indexes(),
                         catalog.sequences(),
-                        users));
+                        users,
+                        List.of()));
         return CompletableFuture.completedFuture(
                 List.<Object[]>of(createRow(session.lane().cluster().metadata().clusterId(), definition)));
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The DDL of a transaction block. It is applied to a private catalog, and published as one change at COMMIT. A
@@ -24,6 +25,7 @@ public final class SchemaChanges {
     private record Step(CatalogChange change, List<Validation> validations, Catalog before, Catalog after) {}
 
     private final Session session;
+    private final TableLocks tableLocks;
     private final List<Step> steps = new ArrayList<>();
     /** Undoes each early publication, given the catalog at that time. The latest comes first. */
     private final Deque<Function<Catalog, CatalogChange>> compensations = new ArrayDeque<>();
@@ -31,7 +33,8 @@ public final class SchemaChanges {
     private int publishedCount;
     private boolean followsRowChanges;
 
-    SchemaChanges(Session session) {
+    SchemaChanges(Session session, TableLocks tableLocks) {
+        this.tableLocks = tableLocks;
         this.session = session;
     }
 
@@ -63,7 +66,7 @@ public final class SchemaChanges {
         CompletableFuture<Void> earlierWrites =
                 abortsRowChanges ? session.transaction().commitWritesEarly() : Futures.DONE;
         return earlierWrites
-                .thenCompose(_ -> publish())
+                .thenCompose(_ -> publishWith(tableLocks.createLockChanges(before, after)))
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
     }
 
@@ -153,13 +156,18 @@ public final class SchemaChanges {
     }
 
     CompletableFuture<Void> publish() {
+        return publishWith(List.of());
+    }
+
+    private CompletableFuture<Void> publishWith(List<CatalogChange> lockChanges) {
         List<Step> batch = List.copyOf(steps.subList(publishedCount, steps.size()));
         if (batch.isEmpty()) {
             return Futures.DONE;
         }
 
         CatalogChange change =
-                new CatalogChange.Batch(batch.stream().map(Step::change).toList());
+                new CatalogChange.Batch(Stream.concat(batch.stream().map(Step::change), lockChanges.stream())
+                        .toList());
         return SchemaPublisher.publish(
                         session,
                         change,

@@ -7,6 +7,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.sql.type.DateTimes;
@@ -33,6 +34,7 @@ public final class Transaction {
     private record Savepoint(String name, SessionParameters.State parameters, int[] writes, int schemaChangeCount) {}
 
     private final Session session;
+    private final TableLocks tableLocks;
     private final List<Savepoint> savepoints = new ArrayList<>(0);
     private Runnable finishListener = () -> {};
     private boolean isInBlock;
@@ -49,6 +51,7 @@ public final class Transaction {
 
     Transaction(Session session) {
         this.session = session;
+        this.tableLocks = new TableLocks(session);
     }
 
     public void setFinishListener(Runnable listener) {
@@ -105,9 +108,20 @@ public final class Transaction {
 
     public SchemaChanges getSchemaChanges() {
         if (schemaChanges == null) {
-            schemaChanges = new SchemaChanges(session);
+            schemaChanges = new SchemaChanges(session, tableLocks);
         }
         return schemaChanges;
+    }
+
+    /** Returns whether another open transaction has created the table, or added columns to it, in {@code catalog}. */
+    public boolean isTableLockedByOther(Catalog catalog, int tableId) {
+        return !catalog.tableLocks().isEmpty() && tableLocks.isLockedByOther(catalog, tableId);
+    }
+
+    public CompletableFuture<Void> awaitTableUnlocked(Table table) {
+        return session.awaitCut(
+                _ -> !isTableLockedByOther(session.lane().cluster().metadata().catalog(), table.id()),
+                _ -> "an open transaction has created or altered table \"" + table.name() + "\"");
     }
 
     public void begin(TransactionModes modes) {
@@ -360,7 +374,10 @@ public final class Transaction {
         snapshot = null;
         hasCommittedEarly = false;
         hasCommittedSchema = false;
-        return session.releaseTransactionLocks();
+        CompletableFuture<Void> release = tableLocks.releaseAll();
+        return release.isDone()
+                ? session.releaseTransactionLocks()
+                : release.thenCompose(_ -> session.releaseTransactionLocks());
     }
 
     private static SqlException createIsolationError() {

@@ -13,6 +13,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.plan.BoundStatement;
@@ -132,6 +133,12 @@ final class CompiledStatement {
                                 Objects.requireNonNullElse(change.source(), Plans.SINGLE_ROW),
                                 change.computedParameters()));
         return plans.stream().allMatch(plan -> scansSameRelationsIn(other, plan));
+    }
+
+    /** Returns the id of the table that the statement writes, or {@link CatalogObject#UNASSIGNED_ID}. */
+    int getWrittenTableId() {
+        Command.Write change = findWrite(command());
+        return change == null ? CatalogObject.UNASSIGNED_ID : change.plan().tableId();
     }
 
     private boolean scansSameRelationsIn(Catalog other, Plan plan) {

@@ -103,6 +103,12 @@ public final class StatementExecutor {
 
     /** Runs the statement, and starts it again under a newer schema if its plan turns out to be stale. */
     private CompletableFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
+        int writtenTableId = statement.getWrittenTableId();
+        if (transaction.isTableLockedByOther(statement.catalog(), writtenTableId)) {
+            return transaction
+                    .awaitTableUnlocked(statement.catalog().getTable(writtenTableId))
+                    .thenCompose(_ -> start(portal, rowLimit));
+        }
         long progress = session.progress();
         CompletableFuture<Void> outcome = dispatch(statement, portal, rowLimit);
         if (Futures.hasSucceeded(outcome)) {

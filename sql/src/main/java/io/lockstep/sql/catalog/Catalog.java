@@ -24,11 +24,13 @@ public record Catalog(
         List<View> views,
         List<Index> indexes,
         List<Sequence> sequences,
-        List<User> users) {
+        List<User> users,
+        List<TableLock> tableLocks) {
     /** PostgreSQL's first OID for user objects; clients take lower ones for built-in objects. */
     public static final int FIRST_ID = 16384;
 
-    public static final Catalog EMPTY = new Catalog(0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of());
+    public static final Catalog EMPTY =
+            new Catalog(0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     /** Returns the next version, or throws {@link SqlException} if {@code change} is invalid in this one. */
     public Catalog apply(CatalogChange change) {
@@ -40,12 +42,12 @@ public record Catalog(
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(newVersion, nextId, tables, views, indexes, sequences, users);
+        return new Catalog(newVersion, nextId, tables, views, indexes, sequences, users, tableLocks);
     }
 
     /** Returns this version with the ids from {@code nextId} to {@code nextId + count - 1} marked as used. */
     public Catalog reserveIds(int count) {
-        return new Catalog(version, nextId + count, tables, views, indexes, sequences, users);
+        return new Catalog(version, nextId + count, tables, views, indexes, sequences, users, tableLocks);
     }
 
     public @Nullable Table findTable(int id) {

@@ -1,6 +1,7 @@
 package io.lockstep.sql.catalog;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,10 @@ public sealed interface CatalogChange {
             @Nullable Privilege privilege) implements CatalogChange {}
 
     record DropUser(String name) implements CatalogChange {}
+
+    record LockTables(TableLock lock) implements CatalogChange {}
+
+    record UnlockTables(UUID ownerId) implements CatalogChange {}
 
     /** Adds the missing users of a backup, and its relations under their saved ids. A table that exists keeps its rows. */
     record Restore(Catalog saved) implements CatalogChange {}

@@ -3,18 +3,22 @@ package io.lockstep.sql.catalog;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.ResultColumn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** A mutable copy of a catalog, to which changes are applied. {@link CatalogValidator} checks the outcome. */
 final class CatalogEditor {
     private final TreeMap<Integer, CatalogObject> objects = new TreeMap<>();
+    private final List<TableLock> tableLocks;
     private int nextId;
 
     CatalogEditor(Catalog catalog) {
         nextId = catalog.nextId();
+        tableLocks = new ArrayList<>(catalog.tableLocks());
         Stream.of(catalog.tables(), catalog.views(), catalog.indexes(), catalog.sequences(), catalog.users())
                 .flatMap(List::stream)
                 .forEach(this::put);
@@ -28,7 +32,8 @@ final class CatalogEditor {
                 getAll(View.class),
                 getAll(Index.class),
                 getAll(Sequence.class),
-                getAll(User.class));
+                getAll(User.class),
+                List.copyOf(tableLocks));
     }
 
     void apply(CatalogChange change) {
@@ -60,6 +65,9 @@ final class CatalogEditor {
             }
             case CatalogChange.DropUser(String name) ->
                 objects.remove(getUser(name).id());
+            case CatalogChange.LockTables(TableLock lock) -> tableLocks.add(lock);
+            case CatalogChange.UnlockTables(UUID ownerId) ->
+                tableLocks.removeIf(lock -> lock.ownerId().equals(ownerId));
             case CatalogChange.Restore(Catalog saved) -> restore(saved);
             case CatalogChange.Batch(List<CatalogChange> changes) -> changes.forEach(this::apply);
         }

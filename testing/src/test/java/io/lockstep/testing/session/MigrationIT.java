@@ -103,6 +103,28 @@ class MigrationIT extends TwoSessionFixture {
         }
     }
 
+    @Test
+    void othersCannotWriteWhatARollbackWouldDiscard() throws Exception {
+        first.execute("BEGIN", "CREATE TABLE pending (id int PRIMARY KEY)", "INSERT INTO pending VALUES (1)");
+        second.execute("SET lockstep.wait_timeout = '500ms'");
+        second.assertFails("55P03", "INSERT INTO pending VALUES (2)", "open transaction");
+
+        first.execute("COMMIT");
+        second.execute("RESET ALL", "INSERT INTO pending VALUES (2)");
+        assertThat(second.query("SELECT count(*) FROM pending WHERE id IN (1, 2)"))
+                .isEqualTo("2");
+    }
+
+    @Test
+    void nodeRestartReleasesItsTableLocks() throws Exception {
+        first.execute("BEGIN", "CREATE TABLE abandoned (id int PRIMARY KEY)", "TABLE abandoned");
+        cluster.killNode(0);
+        cluster.startStoppedNodes();
+
+        assertThat(second.query("INSERT INTO abandoned VALUES (1) RETURNING id"))
+                .isEqualTo("1");
+    }
+
     private static boolean executeUnlessViolated(SqlSession session, String sql) {
         try {
             session.execute(sql);
