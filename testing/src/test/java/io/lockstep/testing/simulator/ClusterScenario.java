@@ -108,7 +108,7 @@ final class ClusterScenario {
 
     /** Reads every view through every node, and every table, without a token. */
     private String describeFinalDifference(ShopModel model) {
-        for (ShopRelation relation : Iterables.concat(workload.views, ShopRelation.TABLES)) {
+        for (ShopRelation relation : Iterables.concat(List.copyOf(workload.views), ShopRelation.TABLES)) {
             boolean isTable = relation.query() == null;
             if (!isTable && !workload.existingViewNames.contains(relation.name())) {
                 continue;
