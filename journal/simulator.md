@@ -38,6 +38,20 @@ We expected wrong rows from the projector and the view store. The seeds found no
 - after `--unsafe-accept-data-loss`, the placement still named the lost voters, so the next normal start waited for them (4 of 60 seeds).
   Removing them from the placement was not enough, because a new leader reported its old voters before it removed them. Its first entry now does that.
 
+## Long runs
+
+On 16 machines with 8 cores each.
+
+| Commit | Test | Seeds | Result |
+| --- | --- | --- | --- |
+| `eba8415` | Cluster | 1 to 100,000 | No violation in about 15 million acknowledged writes and 21 million checked reads; 9 minutes |
+| `eba8415` | Raft | 1 to 32,000 | No violation |
+| `eba8415` | Lost majority | 1 to 960 | No violation |
+| `a0aa99a` | Cluster, with orders that follow a product's creation | 100,001 to 116,000 | No violation |
+
+Four cluster seeds first ended in a `ConcurrentModificationException` of the test itself, when a `DROP` completed during the final check.
+They pass on the same server code with that loop fixed.
+
 ## Planted bugs
 
 `testing/check-planted-bugs.sh` plants each bug of `testing/planted-bugs.txt` and requires a test to fail. All 18 are detected:
