@@ -72,5 +72,7 @@ results. It was not built. The region cache is in the history, removed by "Simpl
   memory.
 - Reads first left a replica that was one second behind. Under overload every replica is, and forwarding only adds work.
   Now a replica must have stalled, or be five seconds behind.
+- Views finish a bulk load about a minute after the shards. Checkpoints seemed the cause, but spacing them two minutes
+  apart gave 194 s against about 200 s, so that was dropped. Applying changes took 27% of all CPU, on one thread per node.
 - A fault test reported a missing block after a sibling copy. RocksDB's per-batch insert hint, enabled for speed, lost keys
   that followed a range deletion in a batch when several threads wrote. The simulator's store could not show it.
