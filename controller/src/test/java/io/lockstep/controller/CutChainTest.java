@@ -130,16 +130,16 @@ class CutChainTest {
                 .setConditions(new NetworkConditions(Duration.ofMillis(2), 0.03, 0.05, 0.05, Duration.ofMillis(300)));
         List<Result<Long>> ranges = new ArrayList<>();
         for (int round = 0; round < 8; round++) {
-            int victimId = simulation.random().nextInt(3);
+            int faultyNodeId = simulation.random().nextInt(3);
             switch (simulation.random().nextInt(3)) {
-                case 0 -> cluster.crashNode(victimId);
-                case 1 -> simulation.network().partition(List.of(victimId), List.of(0, 1, 2, 3));
-                default -> simulation.network().blockLink(victimId, 3);
+                case 0 -> cluster.crashNode(faultyNodeId);
+                case 1 -> simulation.network().partition(List.of(faultyNodeId), List.of(0, 1, 2, 3));
+                default -> simulation.network().blockLink(faultyNodeId, 3);
             }
             for (int step = 0; step < 400; step++) {
                 if (step == 200) {
                     simulation.network().heal();
-                    IntStream.of(victimId)
+                    IntStream.of(faultyNodeId)
                             .filter(id -> !simulation.node(id).isRunning())
                             .forEach(cluster::startNode);
                 }

@@ -9,7 +9,6 @@ public final class SqlState {
     public static final String PROTOCOL_VIOLATION = "08P01";
     public static final String FEATURE_NOT_SUPPORTED = "0A000";
     public static final String CARDINALITY_VIOLATION = "21000";
-    public static final String DATA_EXCEPTION = "22000";
     public static final String STRING_DATA_RIGHT_TRUNCATION = "22001";
     public static final String NUMERIC_VALUE_OUT_OF_RANGE = "22003";
     public static final String NULL_VALUE_NOT_ALLOWED = "22004";
@@ -53,8 +52,6 @@ public final class SqlState {
     public static final String SERIALIZATION_FAILURE = "40001";
     public static final String INSUFFICIENT_PRIVILEGE = "42501";
     public static final String SYNTAX_ERROR = "42601";
-    public static final String INVALID_NAME = "42602";
-    public static final String NAME_TOO_LONG = "42622";
     public static final String DUPLICATE_COLUMN = "42701";
     public static final String AMBIGUOUS_COLUMN = "42702";
     public static final String UNDEFINED_COLUMN = "42703";
@@ -73,13 +70,11 @@ public final class SqlState {
     public static final String UNDEFINED_PARAMETER = "42P02";
     public static final String DUPLICATE_CURSOR = "42P03";
     public static final String DUPLICATE_PREPARED_STATEMENT = "42P05";
-    public static final String DUPLICATE_SCHEMA = "42P06";
     public static final String DUPLICATE_TABLE = "42P07";
     public static final String AMBIGUOUS_PARAMETER = "42P08";
     public static final String INVALID_COLUMN_REFERENCE = "42P10";
     public static final String INVALID_TABLE_DEFINITION = "42P16";
     public static final String INVALID_OBJECT_DEFINITION = "42P17";
-    public static final String INDETERMINATE_DATATYPE = "42P18";
     public static final String WINDOWING_ERROR = "42P20";
     public static final String INSUFFICIENT_RESOURCES = "53000";
     public static final String DISK_FULL = "53100";
@@ -93,12 +88,10 @@ public final class SqlState {
     public static final String CANT_CHANGE_RUNTIME_PARAM = "55P02";
     public static final String LOCK_NOT_AVAILABLE = "55P03";
     public static final String QUERY_CANCELED = "57014";
-    public static final String ADMIN_SHUTDOWN = "57P01";
     public static final String CANNOT_CONNECT_NOW = "57P03";
     public static final String IO_ERROR = "58030";
     public static final String SNAPSHOT_TOO_OLD = "72000";
     public static final String INTERNAL_ERROR = "XX000";
-    public static final String DATA_CORRUPTED = "XX001";
 
     private SqlState() {}
 }

@@ -26,11 +26,6 @@ public record ClusterMetadata(
         List<GroupPlacement> shards,
         Map<Long, Dataflow> dataflows,
         Cut retainedCut) {
-    public ClusterMetadata withCatalog(Catalog value) {
-        return new ClusterMetadata(
-                clusterId, version + 1, settings, value, nodes, controller, shards, dataflows, retainedCut);
-    }
-
     /** Adds or replaces {@code dataflow}. */
     public ClusterMetadata withDataflow(Dataflow dataflow) {
         Map<Long, Dataflow> updated = new TreeMap<>(dataflows);

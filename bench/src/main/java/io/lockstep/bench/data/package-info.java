@@ -1,0 +1,2 @@
+/** Generates and loads the benchmark's rows. */
+package io.lockstep.bench.data;

@@ -1,0 +1,2 @@
+/** A pipelining client of the PostgreSQL protocol. */
+package io.lockstep.bench.wire;

@@ -1,0 +1,2 @@
+/** The {@code import} command, which validates a CSV file and then loads it in resumable chunks. */
+package io.lockstep.cli.csv;

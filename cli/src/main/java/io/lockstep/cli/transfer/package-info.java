@@ -1,0 +1,2 @@
+/** The connections, parallel loading and progress output of the commands that transfer rows. */
+package io.lockstep.cli.transfer;

@@ -1,0 +1,2 @@
+/** The binary format of messages and stored records, derived from their Java declarations. */
+package io.lockstep.runtime.codec;

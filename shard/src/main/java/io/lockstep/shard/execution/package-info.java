@@ -1,0 +1,2 @@
+/** Runs bound statements on the rows of one shard, checks constraints, and collects the changes. */
+package io.lockstep.shard.execution;

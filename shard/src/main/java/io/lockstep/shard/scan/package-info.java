@@ -1,0 +1,2 @@
+/** Serves table scans at a log position. */
+package io.lockstep.shard.scan;

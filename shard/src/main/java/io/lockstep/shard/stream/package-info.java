@@ -1,0 +1,2 @@
+/** Streams a shard's committed entries to its subscribers. */
+package io.lockstep.shard.stream;

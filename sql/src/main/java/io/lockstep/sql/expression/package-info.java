@@ -1,0 +1,2 @@
+/** Bound, typed expressions: their construction, coercion and compilation into evaluators. */
+package io.lockstep.sql.expression;

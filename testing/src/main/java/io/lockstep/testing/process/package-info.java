@@ -1,0 +1,2 @@
+/** Starts Lockstep and PostgreSQL processes for tests. */
+package io.lockstep.testing.process;
