@@ -2,9 +2,9 @@ package io.lockstep.view;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.Frame;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;

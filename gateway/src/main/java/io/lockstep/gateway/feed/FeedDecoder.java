@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;

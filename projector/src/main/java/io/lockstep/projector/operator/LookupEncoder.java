@@ -2,8 +2,8 @@ package io.lockstep.projector.operator;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;

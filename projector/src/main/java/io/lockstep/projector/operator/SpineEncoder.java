@@ -1,8 +1,8 @@
 package io.lockstep.projector.operator;
 
 import com.google.common.primitives.Ints;
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;

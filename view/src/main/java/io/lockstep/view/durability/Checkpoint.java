@@ -1,7 +1,7 @@
 package io.lockstep.view.durability;
 
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.StreamPosition;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.TableManifest;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.lockstep.view.read;
 
 import com.google.common.collect.Lists;
-import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.sql.expression.Evaluator;

@@ -1,9 +1,9 @@
 package io.lockstep.view.table;
 
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.view.memory.EpochReclaimer;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;

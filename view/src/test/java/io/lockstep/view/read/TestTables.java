@@ -2,9 +2,9 @@ package io.lockstep.view.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.Frame;
-import io.lockstep.protocol.view.IndexLayout;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;

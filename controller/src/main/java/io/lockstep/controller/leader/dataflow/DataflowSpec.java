@@ -3,7 +3,7 @@ package io.lockstep.controller.leader.dataflow;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
-import io.lockstep.protocol.view.IndexLayout;
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;

@@ -1,4 +1,4 @@
-package io.lockstep.protocol.view;
+package io.lockstep.protocol.layout;
 
 import com.google.common.collect.ImmutableList;
 import io.lockstep.sql.expression.Expression;

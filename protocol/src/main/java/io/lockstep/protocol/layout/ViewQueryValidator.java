@@ -1,4 +1,4 @@
-package io.lockstep.protocol.view;
+package io.lockstep.protocol.layout;
 
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;

@@ -1,9 +1,9 @@
-package io.lockstep.protocol.view;
+package io.lockstep.protocol.layout;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.lockstep.protocol.view.Factorisation.DeferredJoin;
+import io.lockstep.protocol.layout.Factorisation.DeferredJoin;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;

@@ -1,4 +1,4 @@
-package io.lockstep.protocol.view;
+package io.lockstep.protocol.layout;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package io.lockstep.protocol.view;
+package io.lockstep.protocol.layout;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
