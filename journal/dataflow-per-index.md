@@ -22,6 +22,10 @@ The alternatives in this table were rejected by reasoning, not built.
 
 ## Measurements
 
+The budget is missed. At 10,000 writes/s of the benchmark mix (a checkout has two orders on average; 20,000 customers, three
+nodes on 6 cores), stacks in the projector took 5.4% of the cluster's CPU: 13 us per write and replica, without socket
+writes and compaction.
+
 Aggregation is bound by cache misses. CPU per input row of `sum` over 1 million uniformly chosen groups, 100 rows per
 step, operators only, three alternating runs on a heavily shared machine:
 

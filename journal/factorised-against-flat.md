@@ -51,3 +51,17 @@ the view replicas 29%, and the projectors' operators 12%.
 | `order_history`, factorised, three runs | 4 million | 6.3 to 9.1 s | 440,000 to 630,000 |
 | The view sorted by price, flat, one run | 4 million | 24.6 s | 160,000 |
 | `order_history` at 200,000 customers, with the view cache of 8 GB nodes full, one run | 13 million | 53 s | 240,000 |
+
+## Under load
+
+One run each of 30 s at 20,000 operations/s on 4 million orders. Neither had an error or a wrong answer, and both exceeded
+the latency limits.
+
+| Meanwhile | Result | Page p99 | Write p99 | Token read p99 |
+| --- | --- | --- | --- | --- |
+| Rebuilding `order_history`, then `seller_dashboard` | 16 s and 21 s | 59 to 62 ms | 342 ms | 1.7 s |
+| Maintaining the view sorted by price | Still 43 s of traffic behind, a minute after the run | 19 ms | 100 ms | 95 ms |
+
+The build throttle watches only the projector's own event loop, not read latency, the view writers or compaction, and
+that is not enough for the target of 20 ms. The flat view falls behind because the mix reprices popular products all the
+time, and a dataflow applies every cut: it does not merge the repricings in its backlog.
