@@ -111,7 +111,7 @@ final class StartupHandshake {
             throw new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
         }
-        if (connection.supportsTls() && !isEncrypted && !connection.isLoopback()) {
+        if (connection.requiresTls() && !isEncrypted) {
             throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS")
                     .withHint("Connect with sslmode=verify-full.");
         }

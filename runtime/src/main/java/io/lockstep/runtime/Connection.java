@@ -20,6 +20,10 @@ public interface Connection {
 
     boolean supportsTls();
 
+    default boolean requiresTls() {
+        return supportsTls() && !isLoopback();
+    }
+
     /** Treats all bytes after the earlier writes as TLS, with this side as the server. */
     void startTls();
 

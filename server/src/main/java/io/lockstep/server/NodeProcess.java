@@ -4,6 +4,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.system.ClientEncryption;
 import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
 import io.lockstep.runtime.system.ThreadScheduling;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +60,10 @@ public final class NodeProcess {
             HttpService.start(config, node, metrics);
             LOG.info("Node {} is joining the cluster through {}", runtime.nodeId(), config.seeds());
             runtime.listenForClients(
-                    config.listen().sql(), selectClientLanes(config), config.clientTls(), awaitClientAcceptor(node));
+                    config.listen().sql(),
+                    selectClientLanes(config),
+                    selectEncryption(config),
+                    awaitClientAcceptor(node));
             LOG.info(
                     "Node {} accepts SQL connections on {}",
                     runtime.nodeId(),
@@ -73,6 +78,13 @@ public final class NodeProcess {
             Thread.sleep(JOIN_POLL_INTERVAL);
         }
         return node.clientAcceptor();
+    }
+
+    private static @Nullable ClientEncryption selectEncryption(ProcessConfig config) throws IOException {
+        if (config.clientTls() != null) {
+            return new ClientEncryption(config.clientTls(), true);
+        }
+        return config.listen().sql().getAddress().isLoopbackAddress() ? null : ClientEncryption.createOpportunistic();
     }
 
     private static List<Integer> selectClientLanes(ProcessConfig config) {

@@ -237,7 +237,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (certificateFile == null && !listen.sql().getAddress().isLoopbackAddress()) {
             LoggerFactory.getLogger(NodeCommand.class)
                     .warn(
-                            "Statements and rows are unencrypted on {}; give --tls-certificate and --tls-key",
+                            "Clients can neither verify this node on {} nor be required to encrypt; give --tls-certificate and --tls-key",
                             listenHost);
         }
         return new ProcessConfig(

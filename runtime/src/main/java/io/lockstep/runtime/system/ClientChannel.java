@@ -14,7 +14,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Connec
     private final Channel channel;
     private final int lane;
     private final EventLoop loop;
-    private final @Nullable SslContext tls;
+    private final @Nullable ClientEncryption tls;
     private final Function<Connection, ConnectionHandler> acceptor;
     private @Nullable ConnectionHandler handler;
 
@@ -38,7 +37,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Connec
             Channel channel,
             int lane,
             EventLoop loop,
-            @Nullable SslContext tls,
+            @Nullable ClientEncryption tls,
             Function<Connection, ConnectionHandler> acceptor) {
         this.channel = channel;
         this.lane = lane;
@@ -84,8 +83,13 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Connec
     }
 
     @Override
+    public boolean requiresTls() {
+        return tls != null && tls.isRequired() && !isLoopback();
+    }
+
+    @Override
     public void startTls() {
-        channel.pipeline().addFirst(requireNonNull(tls).newHandler(channel.alloc()));
+        channel.pipeline().addFirst(requireNonNull(tls).context().newHandler(channel.alloc()));
     }
 
     @Override

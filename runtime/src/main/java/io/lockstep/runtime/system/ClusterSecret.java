@@ -10,23 +10,15 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
-import java.time.Instant;
-import java.util.Date;
 import java.util.function.Supplier;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
  * The secret that all nodes of a cluster share. Every node derives the same Ed25519 certificate from it and trusts
@@ -67,18 +59,11 @@ public final class ClusterSecret {
             byte[] seed = sign("tls key", new byte[0]);
             PrivateKey key = KeyFactory.getInstance("Ed25519")
                     .generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, seed));
-            X500Name name = new X500Name("CN=Lockstep cluster");
-            // Valid at any time, so that a wrong clock cannot partition the cluster.
-            X509v3CertificateBuilder builder = new X509v3CertificateBuilder(
-                    name,
-                    BigInteger.ONE,
-                    Date.from(Instant.EPOCH),
-                    Date.from(Instant.parse("9999-12-31T23:59:59Z")),
-                    name,
+            X509Certificate certificate = SelfSignedCertificates.createCertificate(
                     SubjectPublicKeyInfoFactory.createSubjectPublicKeyInfo(
-                            new Ed25519PrivateKeyParameters(seed).generatePublicKey()));
-            X509Certificate certificate = new JcaX509CertificateConverter()
-                    .getCertificate(builder.build(new JcaContentSignerBuilder("Ed25519").build(key)));
+                            new Ed25519PrivateKeyParameters(seed).generatePublicKey()),
+                    key,
+                    "Ed25519");
             return new TlsContexts(
                     SslContextBuilder.forClient()
                             .keyManager(key, certificate)
@@ -91,7 +76,7 @@ public final class ClusterSecret {
                             .clientAuth(ClientAuth.REQUIRE)
                             .protocols("TLSv1.3")
                             .build());
-        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+        } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("cannot derive the peer certificate from the cluster secret", e);
         }
     }

@@ -11,7 +11,6 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Iterator;
@@ -70,7 +69,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     public InetSocketAddress listenForClients(
             InetSocketAddress address,
             List<Integer> lanes,
-            @Nullable SslContext tls,
+            @Nullable ClientEncryption tls,
             Function<Connection, ConnectionHandler> acceptor)
             throws IOException {
         Iterator<Integer> nextLanes = Iterators.cycle(lanes);

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import io.lockstep.testing.process.Commands;
+import io.lockstep.testing.process.Relations;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.process.TestPostgres;
 import java.io.StringReader;
-import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
@@ -67,25 +67,16 @@ class NestmarketIT {
                             .getCopyAPI()
                             .copyIn(
                                     "COPY " + table + " FROM STDIN",
-                                    new StringReader(String.join("\n", copySortedRows(lockstep, table))));
+                                    new StringReader(String.join("\n", Relations.copySortedRows(lockstep, table))));
                 }
                 for (String view : VIEWS) {
                     statement.execute("REFRESH MATERIALIZED VIEW " + view);
-                    assertThat(copySortedRows(lockstep, view))
+                    assertThat(Relations.copySortedRows(lockstep, view))
                             .as(view)
                             .isNotEmpty()
-                            .isEqualTo(copySortedRows(reference, view));
+                            .isEqualTo(Relations.copySortedRows(reference, view));
                 }
             }
         }
-    }
-
-    private static List<String> copySortedRows(Connection connection, String relation) throws Exception {
-        StringWriter output = new StringWriter();
-        connection
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyOut("COPY (SELECT * FROM " + relation + ") TO STDOUT", output);
-        return output.toString().lines().sorted().toList();
     }
 }

@@ -1,0 +1,89 @@
+package io.lockstep.testing.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import io.lockstep.testing.process.Commands;
+import io.lockstep.testing.process.Relations;
+import io.lockstep.testing.process.TestCluster;
+import io.lockstep.testing.process.TestPostgres;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens what each release stored, and compares it with PostgreSQL's result for the script that wrote it. */
+class ReleasedDataIT {
+    private static final Path RELEASES = Commands.PROJECT_ROOT.resolve("testing/src/test/resources/releases");
+    private static final List<String> RELATIONS = List.of("authors", "books", "author_totals", "catalogue", "dearest");
+
+    @TempDir
+    Path directory;
+
+    static List<String> listReleases() {
+        return List.of("0.1.0");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReleases")
+    void opensDataDirectories(String release) throws Exception {
+        try (TestCluster cluster = TestCluster.start("--shards", "4")) {
+            cluster.stop();
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                MoreFiles.deleteRecursively(cluster.getDataDirectory(nodeId));
+            }
+            extractRelease(release, cluster.directory());
+            cluster.startStoppedNodes();
+            assertContents(release, cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReleases")
+    void restoresBackup(String release) throws Exception {
+        extractRelease(release, directory);
+        try (TestCluster cluster = TestCluster.start()) {
+            Commands.runLockstep(
+                            "restore",
+                            "--url",
+                            cluster.getUrl(0),
+                            directory.resolve("backup").toString())
+                    .requireSuccess();
+            assertContents(release, cluster);
+        }
+    }
+
+    private static void extractRelease(String release, Path target) {
+        Commands.run("tar", "-xzf", RELEASES.resolve(release + "/stored.tar.gz").toString(), "-C", target.toString())
+                .requireSuccess();
+    }
+
+    private static void assertContents(String release, TestCluster cluster) throws Exception {
+        try (TestPostgres postgres = TestPostgres.start();
+                Connection reference = postgres.connect();
+                Statement expected = reference.createStatement();
+                Connection lockstep = cluster.connect(0);
+                Statement actual = lockstep.createStatement()) {
+            expected.execute(Files.readString(RELEASES.resolve(release + "/contents.sql"))
+                    .replaceAll("CREATE INDEX.*", "")
+                    .replace("MATERIALIZED ", ""));
+            // The deletion retracts rows from the stored operator state.
+            for (String sql :
+                    List.of("SET lockstep.read_consistency = 'latest'", "DELETE FROM books WHERE shelf = 'shelf 1'")) {
+                expected.execute(sql);
+                actual.execute(sql);
+                for (String relation : RELATIONS) {
+                    assertThat(Relations.copySortedRows(lockstep, relation))
+                            .as(relation)
+                            .isNotEmpty()
+                            .isEqualTo(Relations.copySortedRows(reference, relation));
+                }
+            }
+        }
+        Commands.runLockstep("verify", "--url", cluster.getUrl(0)).requireSuccess();
+    }
+}
