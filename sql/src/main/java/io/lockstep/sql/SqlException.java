@@ -1,8 +1,13 @@
 package io.lockstep.sql;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** An error that is reported to the SQL client. It is an expected outcome, so it records no stack trace. */
 @SuppressWarnings("serial") // Never serialized: messages carry the SqlError.
 public final class SqlException extends RuntimeException {
+    private static final Logger LOG = LoggerFactory.getLogger(SqlException.class);
+
     private final SqlError error;
 
     public SqlException(SqlError error) {
@@ -17,6 +22,24 @@ public final class SqlException extends RuntimeException {
     /** Returns the 0A000 error "{@code construct} is not supported". */
     public static SqlException unsupported(String construct) {
         return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
+    }
+
+    /** Returns the 25000 error for a write under a second shard key value. */
+    public static SqlException createSecondShardKeyError() {
+        return new SqlException(
+                SqlState.INVALID_TRANSACTION_STATE, "a transaction can write under only one shard key value");
+    }
+
+    /** Returns the error to report for {@code failure}. An unexpected one is logged, and gets {@code messagePrefix}. */
+    public static SqlError convertFailure(Throwable failure, String messagePrefix) {
+        if (failure instanceof SqlException e) {
+            return e.error();
+        }
+        if (failure instanceof StackOverflowError) {
+            return new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
+        }
+        LOG.error("A statement failed unexpectedly", failure);
+        return new SqlError(SqlState.INTERNAL_ERROR, messagePrefix + ": " + failure);
     }
 
     public SqlError error() {

@@ -3,7 +3,7 @@ package io.lockstep.gateway.feed;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.gateway.session.Lane;
+import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;

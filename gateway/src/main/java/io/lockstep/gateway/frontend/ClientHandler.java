@@ -1,6 +1,6 @@
 package io.lockstep.gateway.frontend;
 
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.statement.ParsedStatement;

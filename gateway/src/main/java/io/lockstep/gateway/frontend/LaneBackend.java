@@ -2,7 +2,7 @@ package io.lockstep.gateway.frontend;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.gateway.session.Lane;
+import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.statement.StatementCache;
 import io.lockstep.pgwire.Backend;

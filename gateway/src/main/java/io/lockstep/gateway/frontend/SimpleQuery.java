@@ -1,7 +1,7 @@
 package io.lockstep.gateway.frontend;
 
 import com.google.common.collect.Lists;
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.statement.ParsedStatement;
 import io.lockstep.gateway.statement.Portal;

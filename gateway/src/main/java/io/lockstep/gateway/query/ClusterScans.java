@@ -2,7 +2,7 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.gateway.session.Lane;
+import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;

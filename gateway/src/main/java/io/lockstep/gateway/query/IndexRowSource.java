@@ -1,7 +1,7 @@
 package io.lockstep.gateway.query;
 
 import com.google.common.math.LongMath;
-import io.lockstep.gateway.session.PageCallback;
+import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.view.Page;

@@ -2,7 +2,7 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;

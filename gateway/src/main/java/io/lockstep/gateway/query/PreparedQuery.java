@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Snapshot;

@@ -2,8 +2,8 @@ package io.lockstep.gateway.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lockstep.gateway.session.Futures;
-import io.lockstep.gateway.session.PageCallback;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.protocol.view.Page;

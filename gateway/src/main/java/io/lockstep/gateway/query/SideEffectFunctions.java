@@ -2,8 +2,8 @@ package io.lockstep.gateway.query;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.math.LongMath;
-import io.lockstep.gateway.session.Futures;
-import io.lockstep.gateway.session.SequenceCache;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.SequenceCache;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.AuditRecord;

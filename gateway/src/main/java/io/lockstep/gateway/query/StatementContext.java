@@ -1,6 +1,6 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;

@@ -8,7 +8,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterStatus;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.LinkedHashSet;

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.SchemaPublisher.Validation;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.sql.SqlException;

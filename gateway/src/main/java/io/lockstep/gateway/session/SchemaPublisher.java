@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;

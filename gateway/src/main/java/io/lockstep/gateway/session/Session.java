@@ -2,6 +2,9 @@ package io.lockstep.gateway.session;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lockstep.gateway.async.Cancellation;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
 import io.lockstep.pgwire.BackendMessages;

@@ -2,6 +2,7 @@ package io.lockstep.gateway.session;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import io.lockstep.gateway.lane.TokenReporter;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
 import io.lockstep.gateway.settings.StartupOptions;

@@ -1,5 +1,8 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.GatewayMetrics;
+import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;

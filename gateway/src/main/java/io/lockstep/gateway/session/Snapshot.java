@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.lockstep.gateway.lane.Lane;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.catalog.Catalog;

@@ -3,6 +3,8 @@ package io.lockstep.gateway.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.Lane;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Table;

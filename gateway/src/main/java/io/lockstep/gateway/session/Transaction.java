@@ -2,7 +2,8 @@ package io.lockstep.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -13,8 +14,6 @@ import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +24,11 @@ public final class Transaction {
             SqlState.IN_FAILED_SQL_TRANSACTION,
             "current transaction is aborted, commands ignored until end of transaction block");
 
-    private static final int MAX_SAVEPOINT_COUNT = 10_000;
-    /** Each savepoint stores a position for each locked key. */
-    private static final int MAX_SAVEPOINT_KEY_COUNT = 1_000_000;
-
     private static final int[] NO_KEYS = {};
-
-    private record Savepoint(String name, SessionParameters.State parameters, int[] writes, int schemaChangeCount) {}
 
     private final Session session;
     private final TableLocks tableLocks;
-    private final List<Savepoint> savepoints = new ArrayList<>(0);
+    private final SavepointStack savepoints = new SavepointStack();
     private Runnable finishListener = () -> {};
     private boolean isInBlock;
     private boolean isFailed;
@@ -178,9 +171,7 @@ public final class Transaction {
             throw createIsolationError();
         }
         if (!session.settings().isPerKey()) {
-            throw new SqlException(
-                            SqlState.INVALID_TRANSACTION_STATE,
-                            "a transaction can write under only one shard key value")
+            throw SqlException.createSecondShardKeyError()
                     .withHint(
                             "Use one transaction per value, or SET lockstep.atomicity = 'per_key' to commit each value separately.");
         }
@@ -269,14 +260,8 @@ public final class Transaction {
 
     public void createSavepoint(String name) {
         checkInBlock("SAVEPOINT");
-        int maxCount = Math.min(
-                MAX_SAVEPOINT_COUNT,
-                MAX_SAVEPOINT_KEY_COUNT / Math.max(1, getLockedKeys().size()));
-        if (savepoints.size() >= maxCount) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED, "this transaction can have at most " + maxCount + " savepoints");
-        }
-        savepoints.add(new Savepoint(
+        savepoints.checkCapacity(getLockedKeys().size());
+        savepoints.push(new SavepointStack.Savepoint(
                 name,
                 session.parameters().state(),
                 writes == null ? NO_KEYS : writes.createSavepoint(),
@@ -285,20 +270,19 @@ public final class Transaction {
 
     public void releaseSavepoint(String name) {
         checkInBlock("RELEASE SAVEPOINT");
-        savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+        savepoints.release(name);
     }
 
     public void rollBackToSavepoint(String name) {
         checkInBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
-        Savepoint savepoint = savepoints.getLast();
+        SavepointStack.Savepoint savepoint = savepoints.truncateAfter(name);
         if (schemaChanges != null) {
-            schemaChanges.rollBackTo(savepoint.schemaChangeCount);
+            schemaChanges.rollBackTo(savepoint.schemaChangeCount());
         }
         if (writes != null) {
-            writes.rollBackTo(savepoint.writes);
+            writes.rollBackTo(savepoint.writes());
         }
-        session.parameters().update(savepoint.parameters);
+        session.parameters().update(savepoint.parameters());
         isFailed = false;
     }
 
@@ -385,14 +369,5 @@ public final class Transaction {
                         SqlState.INVALID_TRANSACTION_STATE,
                         "a read-write transaction above READ COMMITTED can access only the table rows of one shard key value")
                 .withHint("Use BEGIN READ ONLY to read views and other values at one cut, or READ COMMITTED.");
-    }
-
-    private int findSavepoint(String name) {
-        int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(name);
-        if (index < 0) {
-            throw new SqlException(
-                    SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
-        }
-        return index;
     }
 }

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;

@@ -3,8 +3,8 @@ package io.lockstep.gateway.statement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.PreparedQuery;
-import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.SchemaPublisher;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;

@@ -1,6 +1,6 @@
 package io.lockstep.gateway.statement;
 
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;

@@ -2,8 +2,8 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RouteDescriber;
-import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.settings.Setting;

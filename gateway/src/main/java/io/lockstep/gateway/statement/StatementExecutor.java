@@ -1,11 +1,11 @@
 package io.lockstep.gateway.statement;
 
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.PageRead;
 import io.lockstep.gateway.query.ReadAhead;
 import io.lockstep.gateway.query.StatementContext;
-import io.lockstep.gateway.session.Futures;
-import io.lockstep.gateway.session.GatewayMetrics;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.write.CopyIn;

@@ -1,7 +1,7 @@
 package io.lockstep.gateway.statement;
 
 import com.google.common.collect.Maps;
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.sql.SqlException;

@@ -3,7 +3,7 @@ package io.lockstep.gateway.write;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.PartialCommits;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.shard.RowBatch;

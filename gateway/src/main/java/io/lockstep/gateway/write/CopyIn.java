@@ -2,7 +2,7 @@ package io.lockstep.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.gateway.session.Futures;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.CopyInHandler;
 import io.lockstep.pgwire.copy.CopyDecoder;

@@ -1,8 +1,8 @@
 package io.lockstep.gateway.write;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.StatementContext;
-import io.lockstep.gateway.session.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.protocol.shard.ShardPlan;

@@ -3,7 +3,6 @@ package io.lockstep.shard.execution;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.storage.ByteKey;
@@ -75,8 +74,7 @@ final class StatementContext implements EvaluationContext {
     }
 
     private static SqlException createSecondShardKeyError() {
-        return new SqlException(
-                        SqlState.INVALID_TRANSACTION_STATE, "a transaction can write under only one shard key value")
+        return SqlException.createSecondShardKeyError()
                 .withHint(
                         "To move a row to another shard key value, insert it there and delete it in a second transaction.");
     }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
 import java.util.ArrayList;
@@ -12,15 +11,12 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One execution of a plan. It works only while a page is requested, always calls back from a later task of its loop,
  * and closes itself after the last page or an error.
  */
 public final class QueryExecution implements RowSource {
-    private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
     private static final int MAX_PAGE_ROWS = 1024;
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -119,13 +115,6 @@ public final class QueryExecution implements RowSource {
 
     /** An execution changes no shared state, so a defect in it fails the query and not the node. */
     private static SqlError convertFailure(Throwable cause) {
-        if (cause instanceof SqlException e) {
-            return e.error();
-        }
-        if (cause instanceof StackOverflowError) {
-            return new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-        }
-        LOG.error("Query execution failed", cause);
-        return new SqlError(SqlState.INTERNAL_ERROR, "query execution failed: " + cause);
+        return SqlException.convertFailure(cause, "query execution failed");
     }
 }

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.async;
 
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;

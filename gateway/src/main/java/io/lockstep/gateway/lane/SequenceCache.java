@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lane;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 

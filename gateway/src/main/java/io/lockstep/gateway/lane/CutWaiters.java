@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lane;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -38,7 +38,7 @@ public final class CutWaiters {
     }
 
     /** Completes {@code result} once the latest cut satisfies {@code condition}, or fails it with 55P03. */
-    void add(
+    public void add(
             Predicate<Cut> condition,
             long timeoutNanos,
             Function<Cut, String> describeLag,

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lane;
 
 import io.lockstep.sql.executor.MemoryPool;
 import java.util.concurrent.Semaphore;

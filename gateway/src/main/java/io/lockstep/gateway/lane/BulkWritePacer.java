@@ -1,8 +1,10 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lane;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;

@@ -1,8 +1,7 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.async;
 
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,15 +77,7 @@ public final class Futures {
 
     /** Returns what to tell the client about {@code failure}, and logs it if it is a bug. */
     public static SqlError toSqlError(Throwable failure) {
-        Throwable cause = unwrap(failure);
-        if (cause instanceof SqlException e) {
-            return e.error();
-        }
-        if (cause instanceof StackOverflowError) {
-            return new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
-        }
-        LOG.error("A statement failed unexpectedly", cause);
-        return new SqlError(SqlState.INTERNAL_ERROR, "internal error: " + cause);
+        return SqlException.convertFailure(unwrap(failure), "internal error");
     }
 
     private static void continueLoop(

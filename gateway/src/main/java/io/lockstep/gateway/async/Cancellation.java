@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.async;
 
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;

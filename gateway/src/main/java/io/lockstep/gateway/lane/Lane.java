@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lane;
 
 import io.lockstep.protocol.audit.AuditClient;
 import io.lockstep.protocol.cluster.ClusterView;
@@ -9,7 +9,7 @@ import io.lockstep.protocol.view.ViewClient;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 
-/** What the sessions of one event loop share. Nothing here but {@code cluster} and {@code metrics} is thread-safe. */
+/** What the sessions of one event loop share. Only {@code cluster} and {@code resources} are thread-safe. */
 public record Lane(
         NodeRuntime runtime,
         int number,

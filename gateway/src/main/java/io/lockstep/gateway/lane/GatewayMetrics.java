@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lane;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -69,7 +69,7 @@ public final class GatewayMetrics {
         return writes;
     }
 
-    OperationMeter admissionWaits() {
+    public OperationMeter admissionWaits() {
         return admissionWaits;
     }
 

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.lane;
 
 import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.BackendMessages;
@@ -9,13 +9,13 @@ import io.lockstep.runtime.codec.ByteWriter;
  * cut, so the sessions of one event loop share the last message.
  */
 public final class TokenReporter {
-    static final String PARAMETER_NAME = "lockstep.token";
+    public static final String PARAMETER_NAME = "lockstep.token";
 
     private final ByteWriter cachedMessage = new ByteWriter();
     private long cachedClusterId;
     private long cachedCut = Token.NO_CUT;
 
-    void writeStatus(ByteWriter out, Token token, long clusterId) {
+    public void writeStatus(ByteWriter out, Token token, long clusterId) {
         if (token.positionCount() > 0) {
             BackendMessages.writeParameterStatus(out, PARAMETER_NAME, token.encode(clusterId));
             return;

@@ -1,0 +1,60 @@
+package io.lockstep.gateway.session;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The savepoints of one transaction, oldest first. A repeated name refers to its newest savepoint. */
+final class SavepointStack {
+    private static final int MAX_SAVEPOINT_COUNT = 10_000;
+
+    /** Each savepoint stores a position for each locked key. */
+    private static final int MAX_POSITION_COUNT = 1_000_000;
+
+    record Savepoint(String name, SessionParameters.State parameters, int[] writes, int schemaChangeCount) {}
+
+    private final List<Savepoint> savepoints = new ArrayList<>(0);
+
+    /** Throws 54000 if a transaction with {@code lockedKeyCount} keys cannot have another savepoint. */
+    void checkCapacity(int lockedKeyCount) {
+        int maxCount = Math.min(MAX_SAVEPOINT_COUNT, MAX_POSITION_COUNT / Math.max(1, lockedKeyCount));
+        if (savepoints.size() >= maxCount) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "this transaction can have at most " + maxCount + " savepoints");
+        }
+    }
+
+    void push(Savepoint savepoint) {
+        savepoints.add(savepoint);
+    }
+
+    /** Removes the savepoint {@code name} and all newer ones. */
+    void release(String name) {
+        savepoints.subList(findIndex(name), savepoints.size()).clear();
+    }
+
+    /** Removes the savepoints that are newer than {@code name}, and returns the savepoint {@code name}. */
+    Savepoint truncateAfter(String name) {
+        savepoints.subList(findIndex(name) + 1, savepoints.size()).clear();
+        return savepoints.getLast();
+    }
+
+    void clear() {
+        savepoints.clear();
+    }
+
+    boolean isEmpty() {
+        return savepoints.isEmpty();
+    }
+
+    private int findIndex(String name) {
+        int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(name);
+        if (index < 0) {
+            throw new SqlException(
+                    SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+        }
+        return index;
+    }
+}
