@@ -8,6 +8,8 @@ import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
@@ -28,7 +30,8 @@ import java.util.concurrent.CompletableFuture;
 public final class BulkWritePacer {
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long TOLERATED_LAG_NANOS = MILLISECONDS.toNanos(400);
-    private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+    private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(60);
     /** No key sorts before this one. */
     private static final byte[] LOWEST_KEY = {0};
 
@@ -72,11 +75,20 @@ public final class BulkWritePacer {
         int partition = loop.random().nextInt(definition.viewPartitions());
         ReadRequest request = new ReadRequest(partition, new byte[0], LOWEST_KEY, false, 0, 1, cutNumber, false);
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        views.prepare(new ReadShape(definition.id(), List.of(), new RowEncoding.StoredRows()))
-                .read(
-                        request,
-                        PROBE_TIMEOUT_NANOS,
-                        new PageCallback(_ -> completion.complete(null), _ -> completion.complete(null)));
+        PreparedRead read = views.prepare(new ReadShape(definition.id(), List.of(), new RowEncoding.StoredRows()));
+        sendProbe(read, request, loop.nowNanos() + PROBE_TIMEOUT_NANOS, completion);
         return completion;
+    }
+
+    /** A lagging replica may refuse the read, so only a result, a retired dataflow or the deadline ends a probe. */
+    private void sendProbe(
+            PreparedRead read, ReadRequest request, long deadlineNanos, CompletableFuture<Void> completion) {
+        read.read(request, ATTEMPT_TIMEOUT_NANOS, new PageCallback(_ -> completion.complete(null), error -> {
+            if (error.equals(ShardResult.STALE_PLAN) || loop.nowNanos() - deadlineNanos >= 0) {
+                completion.complete(null);
+            } else {
+                loop.schedule(PROBE_INTERVAL_NANOS, () -> sendProbe(read, request, deadlineNanos, completion));
+            }
+        }));
     }
 }
