@@ -64,7 +64,8 @@ machines, verifying all six had not finished after 85 s.
 ## Flaws of the last runs
 
 - A first run on the 163 machines is void. Its script dropped and reloaded the tables while clients ran, and the checker
-  reported 12.7 million violations; all retained examples were products missing during the reload.
+  reported 12.7 million violations; 939 of the 940 retained examples were missing products, and the other named a cut
+  within the reload.
 - That reload stopped early in `reviews`, so the later runs had few loaded reviews, and orders from the void run.
 - Some load generators may have started 10 s before the others, and one extra generator ran unrecorded.
 - The client reports of a fault run on the 323 machines were lost.

@@ -51,6 +51,7 @@ public final class ControllerHost {
         this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap);
         this.member = new ClusterMember(runtime, replication, descriptor, bootstrap.seedIds(), identity, () -> {
             replica.onNodeJoined();
+            followIdentity();
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
             ClusterMetrics.register(runtime.metrics(), clusterView());
@@ -113,11 +114,16 @@ public final class ControllerHost {
         });
     }
 
+    private void followIdentity() {
+        member.setIdentityListener(this::followPlacement);
+    }
+
     private void followPlacement() {
         GroupPlacement placement = clusterView().metadata().controller();
         if (placement.hostNodeIds().contains(runtime.nodeId())) {
             replica.start(placement.voters());
-        } else {
+        } else if (member.isIdentityStored()) {
+            // Otherwise a restart would find an empty log and the old voters, and could recreate their group.
             replica.stop();
         }
     }

@@ -52,7 +52,7 @@ final class ControllerCluster {
     private static final ReplicationOptions REPLICATION_OPTIONS = ReplicationOptions.forMemoryBudget(1 << 20);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    record Member(ControllerHost host, ControllerClient client, FakeShards shards) {
+    record Member(ControllerHost host, ControllerClient client, FakeShards shards, ReplicationHost replication) {
         ClusterView view() {
             return host.clusterView();
         }
@@ -130,7 +130,10 @@ final class ControllerCluster {
             members.put(
                     nodeId,
                     new Member(
-                            host, new ControllerClient(runtime, 0, view), new FakeShards(runtime, replication, host)));
+                            host,
+                            new ControllerClient(runtime, 0, view),
+                            new FakeShards(runtime, replication, host),
+                            replication));
         });
     }
 

@@ -1,14 +1,18 @@
 package io.lockstep.controller;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.replication.ReplicationHost;
 import io.lockstep.sql.plan.Plans;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +81,19 @@ class ElasticityTest {
         cluster.startNode(1);
         cluster.runUntil(() -> countShardReplicas(cluster, 1) == 12);
         cluster.awaitStable();
+    }
+
+    @Test
+    void controllerReplicaIsRemovedOnlyAfterTheIdentityFileExcludesIt() throws IOException {
+        ControllerCluster cluster = new ControllerCluster(7, 4);
+        ReplicationHost replication = cluster.getMember(2).replication();
+        cluster.awaitValue(cluster.startAlterSystem("drain_node", 2));
+        cluster.simulation.runUntil(
+                () -> replication.findGroup(GroupPlacement.CONTROLLER_GROUP_ID) == null, Duration.ofSeconds(30));
+        cluster.crashNode(2);
+        ClusterIdentity identity = requireNonNull(
+                ClusterIdentity.load(cluster.simulation.node(2).start().disk()));
+        assertThat(identity.controllerVoters()).containsExactly(0, 1, 3);
     }
 
     @Test

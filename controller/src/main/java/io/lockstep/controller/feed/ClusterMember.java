@@ -40,6 +40,7 @@ public final class ClusterMember {
     private final Set<Integer> contactNodeIds;
     private volatile @Nullable Session session;
     private @Nullable ClusterIdentity storedIdentity;
+    private Runnable identityListener = () -> {};
     private boolean savingIdentity;
     private int joinAttemptCount;
 
@@ -73,6 +74,17 @@ public final class ClusterMember {
 
     public StatusReporter statusReporter() {
         return getSession().reporter();
+    }
+
+    /** Returns whether the identity file names the controller's current placement. */
+    public boolean isIdentityStored() {
+        return ClusterIdentity.create(runtime.nodeId(), clusterView().metadata())
+                .equals(storedIdentity);
+    }
+
+    /** Runs {@code listener} on lane 0 after each write of the identity file. */
+    public void setIdentityListener(Runnable listener) {
+        identityListener = listener;
     }
 
     public boolean hasJoined() {
@@ -197,6 +209,7 @@ public final class ClusterMember {
                         saved -> {
                             storedIdentity = saved;
                             savingIdentity = false;
+                            identityListener.run();
                         },
                         failure -> {
                             LOG.warn("Cannot store the cluster identity; retrying: {}", failure.toString());
