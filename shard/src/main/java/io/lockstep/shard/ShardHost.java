@@ -25,7 +25,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.shard.leader.LeaderServices;
 import io.lockstep.shard.scan.UndoBudget;
-import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import io.lockstep.shard.stream.StreamOutbox;
@@ -191,12 +191,12 @@ public final class ShardHost implements AutoCloseable {
 
     private final class WriteListener implements StateWriter.Listener {
         @Override
-        public void onWritten(ReplicaState state) {
+        public void onWritten(AppliedState state) {
             findReplica(state.shardId()).ifPresent(ShardReplica::onWritten);
         }
 
         @Override
-        public void onDurable(ReplicaState state, long index) {
+        public void onDurable(AppliedState state, long index) {
             findReplica(state.shardId()).ifPresent(replica -> replica.onDurable(state, index));
         }
     }

@@ -23,8 +23,8 @@ import io.lockstep.shard.leader.ResponseCache;
 import io.lockstep.shard.leader.ShardLeader;
 import io.lockstep.shard.scan.ScanService;
 import io.lockstep.shard.scan.UndoBudget;
+import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.DroppedDataCleaner;
-import io.lockstep.shard.state.ReplicaState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.SnapshotExport;
 import io.lockstep.shard.state.SnapshotImport;
@@ -59,7 +59,7 @@ final class ShardReplica implements StateMachine {
     private final ChangeStream stream;
     private final ScanService scans;
     private final ArrayDeque<Long> appliedIndexByTick = new ArrayDeque<>();
-    private ReplicaState state;
+    private AppliedState state;
     private @Nullable ShardLeader leader;
     private final ResponseCache responses = new ResponseCache();
     private boolean publishScheduled;
@@ -162,7 +162,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public SnapshotWriter installSnapshot(LogPosition position) {
-        state = new ReplicaState(shardId);
+        state = new AppliedState(shardId);
         return new SnapshotImport(context.store(), context.writer(), shardId, installed -> {
             checkState(
                     installed.appliedPosition().equals(position),
@@ -179,7 +179,7 @@ final class ShardReplica implements StateMachine {
         }
     }
 
-    void onDurable(ReplicaState durableState, long index) {
+    void onDurable(AppliedState durableState, long index) {
         if (durableState.equals(state)) {
             group.setDurableAppliedIndex(index);
         }

@@ -2,7 +2,7 @@ package io.lockstep.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.protocol.shard.RowBatch;
+import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.storage.KeyCodec;
@@ -107,7 +107,7 @@ class ConstraintTest {
         ShardPlan insert = cluster.prepare("INSERT INTO orders VALUES (1, $1) ON CONFLICT DO NOTHING")
                 .plan();
         for (long lastId = 201; lastId < 2000; lastId += 200) {
-            RowBatch batch = new RowBatch();
+            ParameterBatch batch = new ParameterBatch();
             LongStream.rangeClosed(1, lastId).forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
             ShardResult result = cluster.await(callback ->
                     cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
@@ -126,7 +126,7 @@ class ConstraintTest {
 
     @Test
     void mergesStoredAndRecentRowsInLargeStatements() {
-        RowBatch batch = new RowBatch();
+        ParameterBatch batch = new ParameterBatch();
         LongStream.rangeClosed(2, 1000).forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
         ShardPlan insert = cluster.prepare("INSERT INTO orders VALUES (1, $1)").plan();
         cluster.<ShardResult>await(

@@ -3,7 +3,7 @@ package io.lockstep.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.protocol.shard.RowBatch;
+import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.Cancellable;
@@ -51,7 +51,7 @@ class ScanPinTest {
     }
 
     private void insertRows(long firstId, int rowCount) {
-        RowBatch batch = new RowBatch();
+        ParameterBatch batch = new ParameterBatch();
         LongStream.range(firstId, firstId + rowCount)
                 .forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
         ShardPlan insert = cluster.prepare("INSERT INTO items VALUES (1, $1)").plan();

@@ -52,10 +52,10 @@ public final class ImportCommand implements Callable<Integer> {
     Charset charset = UTF_8;
 
     @Option(names = "--decimal-mark", description = "point or comma, if the file does not show which.")
-    Spelling.@Nullable DecimalMark decimalMark;
+    RegionalFormat.@Nullable DecimalMark decimalMark;
 
     @Option(names = "--date-order", description = "dmy or mdy, if the file does not show which.")
-    Spelling.@Nullable DateOrder dateOrder;
+    RegionalFormat.@Nullable DateOrder dateOrder;
 
     @Option(names = "--time-zone", description = "Time zone of timestamps without an offset.")
     ZoneId timeZone = ZoneId.of("UTC");
@@ -83,7 +83,7 @@ public final class ImportCommand implements Callable<Integer> {
             RowConverter converter = new RowConverter(
                     file,
                     mapping,
-                    new Spelling(
+                    new RegionalFormat(
                             decimalMark,
                             dateOrder,
                             file.format().getDelimiterString().equals(";")),

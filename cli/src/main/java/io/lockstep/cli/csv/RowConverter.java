@@ -24,20 +24,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the fields of a row and checks the constraints that need no other row. Thread-safe. */
 final class RowConverter {
-    private static final int SPELLING_SAMPLE_ROWS = 50_000;
+    private static final int FORMAT_SAMPLE_ROWS = 50_000;
 
     private final ColumnMapping mapping;
     private final Table table;
-    private final Spelling spelling;
+    private final RegionalFormat regionalFormat;
     private final ZoneId timeZone;
     private final Map<String, Evaluator> checksByName = new LinkedHashMap<>();
 
-    /** Completes {@code declaredSpelling} from the first rows of {@code file}. */
-    RowConverter(CsvFile file, ColumnMapping mapping, Spelling declaredSpelling, ZoneId timeZone) throws IOException {
+    /** Completes {@code declaredFormat} from the first rows of {@code file}. */
+    RowConverter(CsvFile file, ColumnMapping mapping, RegionalFormat declaredFormat, ZoneId timeZone)
+            throws IOException {
         this.mapping = mapping;
         this.table = mapping.table();
         this.timeZone = timeZone;
-        this.spelling = inferSpelling(file, mapping, declaredSpelling);
+        this.regionalFormat = inferRegionalFormat(file, mapping, declaredFormat);
         for (CheckConstraint check : table.checks()) {
             if (Expressions.getReferencedColumns(check.condition()).stream()
                     .allMatch(mapping.columnByField()::contains)) {
@@ -46,17 +47,18 @@ final class RowConverter {
         }
     }
 
-    private static Spelling inferSpelling(CsvFile file, ColumnMapping mapping, Spelling declared) throws IOException {
-        Spelling inferred = declared;
+    private static RegionalFormat inferRegionalFormat(CsvFile file, ColumnMapping mapping, RegionalFormat declared)
+            throws IOException {
+        RegionalFormat inferred = declared;
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {
-            for (Iterator<CsvFile.Row> sample = rows.limit(SPELLING_SAMPLE_ROWS).iterator(); sample.hasNext(); ) {
+            for (Iterator<CsvFile.Row> sample = rows.limit(FORMAT_SAMPLE_ROWS).iterator(); sample.hasNext(); ) {
                 String[] fields = sample.next().fields();
                 for (int field = 0;
                         field < Math.min(fields.length, mapping.columnByField().size());
                         field++) {
                     int column = mapping.columnByField().get(field);
                     if (column >= 0 && fields[field] != null) {
-                        inferred = inferred.learnFrom(
+                        inferred = inferred.inferConvention(
                                 fields[field].strip(),
                                 mapping.table().columns().get(column).type());
                     }
@@ -110,7 +112,8 @@ final class RowConverter {
                 return null;
             }
             checkArgument(text.indexOf('\0') < 0, "the field contains a NUL character, which text cannot store");
-            return TextFormat.parse(type.isString() ? text : spelling.normalize(text.strip(), type), type, timeZone);
+            return TextFormat.parse(
+                    type.isString() ? text : regionalFormat.normalize(text.strip(), type), type, timeZone);
         } catch (SqlException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "line %d, column \"%s\": %s".formatted(lineNumber, column.name(), e.getMessage()), e);

@@ -42,7 +42,7 @@ class CsvReadingTest {
                 "Sales report\n\nsold\tunit_price\tname\tid\r1/31/2024\t1,234.5\tZoë, J\t1.0",
                 "sep=,\nid, name, unit_price, sold\n1, \"Zoë, J\", 1.2345E3, 2024/01/31"
             })
-    void readsSpreadsheetVariantsAlike(String content) throws IOException {
+    void readsEqualRowsFromSpreadsheetVariants(String content) throws IOException {
         assertThat(readRows(content)).containsExactly("[1, Zoë, J, 1234.5, 8796]");
     }
 
@@ -80,7 +80,7 @@ class CsvReadingTest {
                 UTF_8,
                 name -> ColumnMapping.findColumn(TABLE, name) >= 0);
         ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
-        RowConverter converter = new RowConverter(file, mapping, new Spelling(null, null, false), ZoneOffset.UTC);
+        RowConverter converter = new RowConverter(file, mapping, new RegionalFormat(null, null, false), ZoneOffset.UTC);
         new FileValidator(file, mapping, converter).validate(() -> {});
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {
             return rows.map(converter::convert).map(Arrays::toString).toList();

@@ -36,7 +36,7 @@ public final class Transaction {
     private @Nullable Isolation isolation;
     private @Nullable Boolean isReadOnly;
     private @Nullable Long timestamp;
-    private @Nullable WriteSet writes;
+    private @Nullable ShardTransactions writes;
     private @Nullable SchemaChanges schemaChanges;
     private @Nullable Snapshot snapshot;
     private boolean hasCommittedEarly;
@@ -154,7 +154,7 @@ public final class Transaction {
     /** Queues {@code call}, or only the lock if it is null, until the next {@link #flush} or {@link #commit}. */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
         if (writes == null) {
-            writes = new WriteSet(session);
+            writes = new ShardTransactions(session);
         }
         if (!writes.keys().isEmpty() && !writes.keys().contains(shardKey)) {
             checkSecondKey();
@@ -208,7 +208,7 @@ public final class Transaction {
     }
 
     public CompletableFuture<Void> commit() {
-        WriteSet committedWrites = writes;
+        ShardTransactions committedWrites = writes;
         SchemaChanges committedChanges = schemaChanges;
         if (committedWrites == null && committedChanges == null) {
             return finish(true);
@@ -329,7 +329,7 @@ public final class Transaction {
         }
     }
 
-    private CompletableFuture<Void> commitWrites(WriteSet committed) {
+    private CompletableFuture<Void> commitWrites(ShardTransactions committed) {
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().writes();
         long startNanos = meter.start(session.lane().loop());

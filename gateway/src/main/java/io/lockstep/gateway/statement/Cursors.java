@@ -64,7 +64,7 @@ final class Cursors {
             cursor.markHoldable();
         }
         return source.thenAccept(rows -> {
-            cursor.setCursor(new RowCursor(rows, command.query().tag()));
+            cursor.setCursor(new ResultCursor(rows, command.query().tag()));
             try {
                 registry.addPortal(command.name(), cursor);
             } catch (SqlException e) {
@@ -76,7 +76,7 @@ final class Cursors {
 
     static CompletableFuture<Void> fetch(
             Session session, Portal cursor, SessionCommand.Fetch command, Portal destination) {
-        RowCursor rows = cursor.cursor();
+        ResultCursor rows = cursor.cursor();
         if (rows == null
                 || (!command.isMove()
                         && !destination
@@ -107,13 +107,13 @@ final class Cursors {
 
     static CompletableFuture<Void> copyOut(
             Session session, Portal portal, CopyOptions options, List<ResultColumn> columns, RowSource source) {
-        RowCursor rows = new RowCursor(source, "COPY");
+        ResultCursor rows = new ResultCursor(source, "COPY");
         portal.setCursor(rows);
         CopyEncoder encoder =
                 new CopyEncoder(options, columns, session.settings().timeZone());
         session.recordProgress();
         encoder.writeStart(session.output());
-        return rows.sendRows(session, RowCursor.ALL_ROWS, row -> encoder.writeRow(session.output(), row))
+        return rows.sendRows(session, ResultCursor.ALL_ROWS, row -> encoder.writeRow(session.output(), row))
                 .thenAccept(rowCount -> {
                     encoder.writeEnd(session.output());
                     CommandTags.writeCompletion(session.output(), rows.command(), rowCount);

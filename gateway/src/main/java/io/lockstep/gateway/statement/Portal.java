@@ -13,7 +13,7 @@ public final class Portal {
     private boolean hasStarted;
     private boolean isHoldable;
     private boolean isUndescribed;
-    private @Nullable RowCursor cursor;
+    private @Nullable ResultCursor cursor;
 
     public Portal(PreparedStatement statement, Object[] parameters, FormatCodes formats) {
         this.statement = statement;
@@ -34,7 +34,7 @@ public final class Portal {
     }
 
     @Nullable
-    RowCursor cursor() {
+    ResultCursor cursor() {
         return cursor;
     }
 
@@ -62,7 +62,7 @@ public final class Portal {
         isHoldable = true;
     }
 
-    void setCursor(RowCursor rows) {
+    void setCursor(ResultCursor rows) {
         hasStarted = true;
         cursor = rows;
     }

@@ -46,7 +46,7 @@ public final class StatementExecutor {
 
     /** Runs or continues {@code portal}. A {@code maxRowCount} of 0 means no limit. */
     public CompletableFuture<Void> execute(Portal portal, int maxRowCount) {
-        long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? RowCursor.ALL_ROWS : maxRowCount;
+        long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? ResultCursor.ALL_ROWS : maxRowCount;
         Command command = portal.statement().compiled().command();
         portal.statement().checkTransactionState(transaction);
         if (portal.hasStarted()) {
@@ -156,7 +156,7 @@ public final class StatementExecutor {
                         rowLimit,
                         CompletableFuture.completedFuture(
                                 RowSource.of(Explainer.explain(session, explain.statement()))));
-            case Command.Execute execute -> start(bindArguments(execute, portal), RowCursor.ALL_ROWS);
+            case Command.Execute execute -> start(bindArguments(execute, portal), ResultCursor.ALL_ROWS);
             case Command.Subscribe subscribe -> Cursors.subscribe(session, portal, statement.catalog(), subscribe);
             case Command.Ddl ddl -> completeWithTag(tag, AdminCommands.changeSchema(session, statement.catalog(), ddl));
             case Command.RefreshView refresh ->
@@ -176,7 +176,7 @@ public final class StatementExecutor {
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().reads();
         long startNanos = meter.start(loop);
-        PageRead pageRead = rowLimit == RowCursor.ALL_ROWS ? statement.pageRead() : null;
+        PageRead pageRead = rowLimit == ResultCursor.ALL_ROWS ? statement.pageRead() : null;
         CompletableFuture<Void> outcome = pageRead == null
                 ? null
                 : pageRead.tryExecute(session, portal.parameters(), portal.formats(), readAhead);
@@ -219,7 +219,7 @@ public final class StatementExecutor {
     }
 
     private CompletableFuture<Void> finishWrite(Portal portal, String tag, WriteOutcome outcome, long rowLimit) {
-        if (rowLimit == RowCursor.ALL_ROWS) {
+        if (rowLimit == ResultCursor.ALL_ROWS) {
             replies.add(portal, tag, outcome);
             return Futures.DONE;
         }
@@ -242,13 +242,13 @@ public final class StatementExecutor {
     private CompletableFuture<Void> sendResult(
             Portal portal, String tag, long rowLimit, CompletableFuture<RowSource> result) {
         return result.thenCompose(rows -> {
-            portal.setCursor(new RowCursor(rows, tag));
+            portal.setCursor(new ResultCursor(rows, tag));
             return sendRows(portal, rowLimit);
         });
     }
 
     private CompletableFuture<Void> sendRows(Portal portal, long rowLimit) {
-        RowCursor cursor = portal.cursor();
+        ResultCursor cursor = portal.cursor();
         if (!portal.statement().returnsRows()) {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
         }

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.PartialCommits;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.protocol.shard.RowBatch;
+import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -31,12 +31,12 @@ final class BulkWriter {
     private static final int MAX_ATTEMPT_COUNT = 100;
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-    private record Batch(int shardId, RowBatch rows) {}
+    private record Batch(int shardId, ParameterBatch rows) {}
 
     private final Session session;
     private final PreparedWrite write;
     private final Object[] parameters;
-    private final @Nullable RowBatch[] openBatches;
+    private final @Nullable ParameterBatch[] openBatches;
     private final List<Batch> queue = new ArrayList<>();
     private final BitSet busyShards = new BitSet();
     private ShardPlan plan;
@@ -49,7 +49,8 @@ final class BulkWriter {
         this.session = session;
         this.write = write;
         this.parameters = parameters;
-        this.openBatches = new RowBatch[session.lane().cluster().metadata().shardCount()];
+        this.openBatches =
+                new ParameterBatch[session.lane().cluster().metadata().shardCount()];
         this.plan = write.shardPlan();
         this.catalogVersion = write.catalogVersion();
     }
@@ -60,9 +61,9 @@ final class BulkWriter {
 
     CompletableFuture<Void> addRow(byte[] shardKey, Object[] row) {
         int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
-        RowBatch batch = openBatches[shardId];
+        ParameterBatch batch = openBatches[shardId];
         if (batch == null) {
-            batch = new RowBatch();
+            batch = new ParameterBatch();
             openBatches[shardId] = batch;
         }
         batch.add(shardKey, row);
@@ -102,7 +103,7 @@ final class BulkWriter {
     }
 
     private void sealBatch(int shardId) {
-        RowBatch batch = openBatches[shardId];
+        ParameterBatch batch = openBatches[shardId];
         if (batch != null) {
             openBatches[shardId] = null;
             queue.add(new Batch(shardId, batch));

@@ -17,13 +17,13 @@ public final class CopyIn implements CopyInHandler {
 
     private final Session session;
     private final CopyDecoder decoder;
-    private final RowWriter writer;
+    private final RowStreamWriter writer;
     private final CompletableFuture<Void> input = new CompletableFuture<>();
     private CompletableFuture<Void> pendingStep = Futures.DONE;
     private boolean isInputFinished;
     private int sliceRowCount;
 
-    private CopyIn(Session session, CopyDecoder decoder, RowWriter writer) {
+    private CopyIn(Session session, CopyDecoder decoder, RowStreamWriter writer) {
         this.session = session;
         this.decoder = decoder;
         this.writer = writer;
@@ -40,7 +40,7 @@ public final class CopyIn implements CopyInHandler {
                 tableName,
                 command.columns(),
                 session.settings().timeZone());
-        CopyIn copy = new CopyIn(session, decoder, new RowWriter(session, insert, new Object[0]));
+        CopyIn copy = new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0]));
         session.cancellation().throwIfCancelled();
         session.recordProgress();
         CompletableFuture<Void> input = session.cancellation()

@@ -66,7 +66,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     public CompletableFuture<WriteOutcome> execute(Session session, Object[] parameters) {
         if (source != null) {
             return source.open(session, parameters)
-                    .thenCompose(rows -> new RowWriter(session, this, parameters).writeAll(rows));
+                    .thenCompose(rows -> new RowStreamWriter(session, this, parameters).writeAll(rows));
         }
         Object[] allParameters = computations.isEmpty() ? parameters : extendParameters(parameters, NO_ROW);
         return computeParameters(session, allParameters).thenApply(_ -> {

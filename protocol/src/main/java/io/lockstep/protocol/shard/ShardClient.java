@@ -56,7 +56,7 @@ public final class ShardClient {
     public void executeBatch(
             ShardPlan plan,
             @Nullable Object[] parameters,
-            RowBatch batch,
+            ParameterBatch batch,
             StatementOptions options,
             Consumer<ShardResult> callback) {
         List<ShardStatement> statements = List.of(new ShardStatement(plan, parameters, batch.toPackedRows()));

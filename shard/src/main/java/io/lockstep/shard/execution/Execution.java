@@ -55,10 +55,10 @@ public final class Execution {
      *
      * @return false if {@code source} threw {@link WouldBlockException}, in which case run it again on another source
      */
-    public boolean run(RowSource source) {
+    public boolean run(RowReader source) {
         truncate(0);
         resultBytes = 0;
-        RowSource rows = writeSet.applyTo(source);
+        RowReader rows = writeSet.applyTo(source);
         try {
             for (int index = 0; index < plans.size(); index++) {
                 StatementContext context = new StatementContext(this, rows);

@@ -21,14 +21,14 @@ final class StatementContext implements EvaluationContext {
     private static final byte[] NO_BYTES = {};
 
     private final Execution execution;
-    private final RowSource rows;
+    private final RowReader rows;
     private @Nullable Object[] parameters = {};
     private byte[] shardKey = NO_BYTES;
     private @Nullable ByteWriter resultRows;
     private @Nullable Set<ByteKey> upsertedKeys;
     private long rowCount;
 
-    StatementContext(Execution execution, RowSource rows) {
+    StatementContext(Execution execution, RowReader rows) {
         this.execution = execution;
         this.rows = rows;
     }
@@ -42,7 +42,7 @@ final class StatementContext implements EvaluationContext {
     }
 
     /** Returns the rows including the transaction's own writes. */
-    RowSource rows() {
+    RowReader rows() {
         return rows;
     }
 

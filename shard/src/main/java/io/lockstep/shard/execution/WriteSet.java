@@ -82,8 +82,8 @@ public final class WriteSet {
     }
 
     /** Returns {@code base} as modified by this transaction. */
-    RowSource applyTo(RowSource base) {
-        return new RowSource() {
+    RowReader applyTo(RowReader base) {
+        return new RowReader() {
             @Override
             public byte @Nullable [] get(ByteKey key) {
                 Change change = changes.get(key.bytes());

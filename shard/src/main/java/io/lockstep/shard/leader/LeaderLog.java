@@ -3,9 +3,9 @@ package io.lockstep.shard.leader;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
-import io.lockstep.shard.execution.RowSource;
+import io.lockstep.shard.execution.RowReader;
 import io.lockstep.shard.execution.WriteSet;
-import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.storage.StorageException;
 import java.util.ArrayDeque;
@@ -22,14 +22,14 @@ final class LeaderLog {
 
     private final LeaderServices services;
     private final ReplicatedGroup group;
-    private final ReplicaState state;
+    private final AppliedState state;
     private final LeaderRows rows;
     private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
     private final Queue<Waiter> readWaiters = new ArrayDeque<>();
     private long catalogVersion;
     private boolean closed;
 
-    LeaderLog(LeaderServices services, ReplicatedGroup group, ReplicaState state) {
+    LeaderLog(LeaderServices services, ReplicatedGroup group, AppliedState state) {
         this.services = services;
         this.group = group;
         this.state = state;
@@ -80,7 +80,7 @@ final class LeaderLog {
      * Runs {@code reader} on the loop, or on another thread if it is {@code large} or returns false there because it
      * would block. Then runs {@code onFinished} on the loop.
      */
-    void read(boolean large, Predicate<RowSource> reader, Runnable onFinished) {
+    void read(boolean large, Predicate<RowReader> reader, Runnable onFinished) {
         services.readBudget.startRequest();
         if (!large && readOnLoop(reader)) {
             onFinished.run();
@@ -105,7 +105,7 @@ final class LeaderLog {
                         });
     }
 
-    private boolean readOnLoop(Predicate<RowSource> reader) {
+    private boolean readOnLoop(Predicate<RowReader> reader) {
         try {
             return reader.test(rows);
         } catch (StorageException e) {

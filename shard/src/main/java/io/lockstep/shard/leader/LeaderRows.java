@@ -2,10 +2,10 @@ package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.LogEntry;
-import io.lockstep.shard.execution.RowSource;
+import io.lockstep.shard.execution.RowReader;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.leader.RecentWrites.Version;
-import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.StateReader.EntryVisitor;
@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's rows as of the end of its log: recent writes over a row cache over the store. Use it on the loop. */
-final class LeaderRows implements RowSource {
+final class LeaderRows implements RowReader {
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
 
     private final StateStore store;
@@ -33,7 +33,7 @@ final class LeaderRows implements RowSource {
     /** The rows at one instant, for use by one other thread. */
     record Frozen(
             RecentWrites recentWrites, TableKeyFilters.Complete keyFilters, KnownRows knownRows, StateSnapshot snapshot)
-            implements RowSource, AutoCloseable {
+            implements RowReader, AutoCloseable {
         @Override
         public byte @Nullable [] get(ByteKey key) {
             if (keyFilters.provesAbsent(key)) {
@@ -66,7 +66,7 @@ final class LeaderRows implements RowSource {
         }
     }
 
-    LeaderRows(LeaderServices services, ReplicaState state) {
+    LeaderRows(LeaderServices services, AppliedState state) {
         this.store = services.store.data();
         this.budget = services.readBudget;
         this.maxCacheBytes = services::getCacheBytesPerLeader;

@@ -9,9 +9,9 @@ import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.Address;
 import io.lockstep.shard.execution.CompiledPlan;
-import io.lockstep.shard.execution.RowSource;
+import io.lockstep.shard.execution.RowReader;
 import io.lockstep.shard.execution.WouldBlockException;
-import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.RequestHistory;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -26,7 +26,7 @@ import java.util.Set;
 public final class ShardLeader {
     private final LeaderServices services;
     private final ReplicatedGroup group;
-    private final ReplicaState state;
+    private final AppliedState state;
     private final long term;
     private final ResponseCache responses;
     private final LeaderLog log;
@@ -34,7 +34,7 @@ public final class ShardLeader {
     private final Set<ActiveRequest> activeRequests = new LinkedHashSet<>();
 
     public ShardLeader(
-            LeaderServices services, ReplicatedGroup group, ReplicaState state, long term, ResponseCache responses) {
+            LeaderServices services, ReplicatedGroup group, AppliedState state, long term, ResponseCache responses) {
         this.services = services;
         this.group = group;
         this.state = state;
@@ -162,7 +162,7 @@ public final class ShardLeader {
         });
     }
 
-    private static boolean testExistence(RowSource source, List<ByteKey> keys, boolean[] exists) {
+    private static boolean testExistence(RowReader source, List<ByteKey> keys, boolean[] exists) {
         try {
             for (int index = 0; index < exists.length; index++) {
                 exists[index] = source.get(keys.get(index)) != null;

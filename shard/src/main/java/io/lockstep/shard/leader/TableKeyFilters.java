@@ -1,6 +1,6 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.shard.execution.RowSource;
+import io.lockstep.shard.execution.RowReader;
 import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
@@ -101,7 +101,7 @@ final class TableKeyFilters {
                         });
     }
 
-    private Optional<KeyFilter> scanKeys(RowSource rows, long storageId, long maxRowCount) {
+    private Optional<KeyFilter> scanKeys(RowReader rows, long storageId, long maxRowCount) {
         IntArrayList hashes = new IntArrayList();
         byte[] prefix = StorageKeys.forRow(shardId, storageId, new byte[0]);
         rows.scan(

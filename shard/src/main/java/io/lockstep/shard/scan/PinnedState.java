@@ -12,8 +12,8 @@ import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.OverlayScan;
-import io.lockstep.shard.state.ReplicaState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import io.lockstep.shard.state.StorageKeys;
@@ -60,7 +60,7 @@ final class PinnedState {
     }
 
     /** Reconstructs the rows at {@code index}, which {@code state} has applied. */
-    void load(long index, ReplicaState state, ReplicatedGroup group, StateWriter writer) {
+    void load(long index, AppliedState state, ReplicatedGroup group, StateWriter writer) {
         long snapshotIndex = state.appliedPosition().index();
         writer.openSnapshot(state, opened -> {
             snapshot = opened;

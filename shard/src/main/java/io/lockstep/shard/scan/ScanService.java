@@ -11,7 +11,7 @@ import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
-import io.lockstep.shard.state.ReplicaState;
+import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import java.util.Comparator;
@@ -33,7 +33,7 @@ public final class ScanService {
     private final StateWriter writer;
     private final UndoBudget budget;
     private final ReplicatedGroup group;
-    private final Supplier<ReplicaState> state;
+    private final Supplier<AppliedState> state;
     private final Map<Long, PinnedState> pinsByIndex = new TreeMap<>();
     private boolean closed;
 
@@ -43,7 +43,7 @@ public final class ScanService {
             StateWriter writer,
             UndoBudget budget,
             ReplicatedGroup group,
-            Supplier<ReplicaState> state) {
+            Supplier<AppliedState> state) {
         this.loop = loop;
         this.store = store;
         this.writer = writer;

@@ -40,7 +40,7 @@ public final class DroppedDataCleaner {
     }
 
     private void addDeletions(StateStore.Batch batch, int shardId, Catalog catalog) {
-        ReplicaState stored = ReplicaState.load(store.data(), shardId);
+        AppliedState stored = AppliedState.load(store.data(), shardId);
         if (stored == null || stored.catalogVersion() != catalog.version()) {
             // A later version may use ids that this catalog does not know.
             return;

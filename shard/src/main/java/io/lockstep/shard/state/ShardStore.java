@@ -24,7 +24,7 @@ public final class ShardStore implements AutoCloseable {
 
     private final NodeRuntime runtime;
     private final StateStoreFactory factory;
-    private final Map<Integer, ReplicaState> loadedStates = new TreeMap<>();
+    private final Map<Integer, AppliedState> loadedStates = new TreeMap<>();
     private int generation;
     private final StateStore data;
     private final ReadQueue statementReads;
@@ -72,7 +72,7 @@ public final class ShardStore implements AutoCloseable {
     }
 
     private void loadShard(StateStore store, int shardId) {
-        ReplicaState state = ReplicaState.load(store, shardId);
+        AppliedState state = AppliedState.load(store, shardId);
         if (state != null) {
             loadedStates.put(shardId, state);
             return;
@@ -105,9 +105,9 @@ public final class ShardStore implements AutoCloseable {
     }
 
     /** Returns the state that was found at start-up on the first call, and otherwise an empty one. */
-    public ReplicaState takeState(int shardId) {
-        ReplicaState state = loadedStates.remove(shardId);
-        return state != null ? state : new ReplicaState(shardId);
+    public AppliedState takeState(int shardId) {
+        AppliedState state = loadedStates.remove(shardId);
+        return state != null ? state : new AppliedState(shardId);
     }
 
     /** Deletes superseded generations off the loop. Call it once every replica has caught up. */

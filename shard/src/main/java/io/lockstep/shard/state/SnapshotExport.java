@@ -21,7 +21,7 @@ public final class SnapshotExport implements SnapshotReader {
     private @Nullable ChunkCallback deferredRead;
     private boolean closed;
 
-    public SnapshotExport(EventLoop loop, ShardStore store, StateWriter writer, ReplicaState state) {
+    public SnapshotExport(EventLoop loop, ShardStore store, StateWriter writer, AppliedState state) {
         this.loop = loop;
         this.store = store;
         this.position = state.appliedPosition();

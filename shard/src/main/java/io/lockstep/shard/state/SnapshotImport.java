@@ -13,10 +13,10 @@ public final class SnapshotImport implements SnapshotWriter {
     private final ShardStore store;
     private final StateWriter writer;
     private final int shardId;
-    private final Consumer<ReplicaState> onInstalled;
+    private final Consumer<AppliedState> onInstalled;
     private byte @Nullable [] header;
 
-    public SnapshotImport(ShardStore store, StateWriter writer, int shardId, Consumer<ReplicaState> onInstalled) {
+    public SnapshotImport(ShardStore store, StateWriter writer, int shardId, Consumer<AppliedState> onInstalled) {
         this.store = store;
         this.writer = writer;
         this.shardId = shardId;
@@ -50,7 +50,7 @@ public final class SnapshotImport implements SnapshotWriter {
         writer.submit(
                 () -> {
                     store.data().flush();
-                    return requireNonNull(ReplicaState.load(store.data(), shardId));
+                    return requireNonNull(AppliedState.load(store.data(), shardId));
                 },
                 state -> {
                     onInstalled.accept(state);

@@ -31,9 +31,9 @@ public final class StateWriter {
 
     /** Observes one replica's state reaching the store. */
     public interface Listener {
-        void onWritten(ReplicaState state);
+        void onWritten(AppliedState state);
 
-        void onDurable(ReplicaState state, long index);
+        void onDurable(AppliedState state, long index);
     }
 
     private final EventLoop loop;
@@ -41,8 +41,8 @@ public final class StateWriter {
     private final long maxBacklogBytes;
     private final Listener listener;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final Int2ObjectMap<ReplicaState> dirtyStates = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<ReplicaState> unflushedStates = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<AppliedState> dirtyStates = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<AppliedState> unflushedStates = new Int2ObjectOpenHashMap<>();
     private long dirtyBytes;
     private long writingBytes;
     private boolean writeScheduled;
@@ -62,7 +62,7 @@ public final class StateWriter {
         return dirtyBytes + writingBytes < maxBacklogBytes;
     }
 
-    public void markDirty(ReplicaState state, int entryBytes) {
+    public void markDirty(AppliedState state, int entryBytes) {
         dirtyStates.put(state.shardId(), state);
         dirtyBytes += entryBytes;
         writeIfBatchIsFull();
@@ -76,7 +76,7 @@ public final class StateWriter {
     }
 
     /** Passes a snapshot of the store in which {@code state} is at its current applied position. */
-    public void openSnapshot(ReplicaState state, Consumer<StateSnapshot> callback) {
+    public void openSnapshot(AppliedState state, Consumer<StateSnapshot> callback) {
         if (dirtyStates.remove(state.shardId()) != null) {
             write(List.of(state), 0);
         }
@@ -124,22 +124,22 @@ public final class StateWriter {
     }
 
     private void writeDirtyStates() {
-        List<ReplicaState> states = new ArrayList<>(dirtyStates.values());
-        states.sort(Comparator.comparingInt(ReplicaState::shardId));
+        List<AppliedState> states = new ArrayList<>(dirtyStates.values());
+        states.sort(Comparator.comparingInt(AppliedState::shardId));
         write(states, dirtyBytes);
         dirtyStates.clear();
         dirtyBytes = 0;
     }
 
-    private void write(List<ReplicaState> states, long byteCount) {
-        List<ReplicaState.Delta> deltas =
-                states.stream().map(ReplicaState::captureDelta).toList();
+    private void write(List<AppliedState> states, long byteCount) {
+        List<AppliedState.Delta> deltas =
+                states.stream().map(AppliedState::captureDelta).toList();
         writingBytes += byteCount;
         submitBatch(batch -> deltas.forEach(delta -> delta.addTo(batch)), () -> {
             writingBytes -= byteCount;
             unflushedBytes += byteCount;
             for (int index = 0; index < states.size(); index++) {
-                ReplicaState state = states.get(index);
+                AppliedState state = states.get(index);
                 state.markWritten(deltas.get(index));
                 unflushedStates.put(state.shardId(), state);
                 listener.onWritten(state);
@@ -168,7 +168,7 @@ public final class StateWriter {
         flushing = true;
         unflushedBytes = 0;
         List<Runnable> notifications = new ArrayList<>();
-        for (ReplicaState state : unflushedStates.values()) {
+        for (AppliedState state : unflushedStates.values()) {
             long writtenIndex = state.writtenIndex();
             notifications.add(() -> listener.onDurable(state, writtenIndex));
         }

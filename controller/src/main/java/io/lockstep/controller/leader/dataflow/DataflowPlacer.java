@@ -1,7 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
 import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.placement.LayoutPlanner;
+import io.lockstep.controller.placement.PartitionPlanner;
 import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -65,7 +65,7 @@ public final class DataflowPlacer {
         }
         plannedInputs = inputs;
         for (Role role : DataflowHealth.ROLES) {
-            List<List<Integer>> layout = LayoutPlanner.planLayout(metadata, role, getLayout(role));
+            List<List<Integer>> layout = PartitionPlanner.planLayout(metadata, role, getLayout(role));
             if (!layout.equals(getLayout(role))) {
                 draft.put(new LedgerRecord.Layout(role, layout));
             }

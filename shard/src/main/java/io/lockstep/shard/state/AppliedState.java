@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The applied state of one replica: what the store holds plus the entries that are not written yet. Applying an entry
  * only queues it. Its changes are parsed, sorted and coalesced by the {@link StateWriter}, off the event loop.
  */
-public final class ReplicaState {
+public final class AppliedState {
     private static final int FORMAT_VERSION = 1;
     private static final int HISTORY_BATCH_SIZE = 64;
     private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
@@ -64,17 +64,17 @@ public final class ReplicaState {
     private long writtenIndex;
     private long catalogVersion;
 
-    public ReplicaState(int shardId) {
+    public AppliedState(int shardId) {
         this(shardId, new RequestHistory());
     }
 
-    private ReplicaState(int shardId, RequestHistory history) {
+    private AppliedState(int shardId, RequestHistory history) {
         this.shardId = shardId;
         this.history = history;
     }
 
     /** Returns the stored state, or null if there is none or only part of a snapshot. Blocks. */
-    static @Nullable ReplicaState load(StateReader store, int shardId) {
+    static @Nullable AppliedState load(StateReader store, int shardId) {
         byte[] encoded = store.get(StorageKeys.forHeader(shardId));
         if (encoded == null) {
             return null;
@@ -86,8 +86,8 @@ public final class ReplicaState {
                 shardId,
                 header.formatVersion(),
                 FORMAT_VERSION);
-        ReplicaState state =
-                new ReplicaState(shardId, RequestHistory.load(store, shardId, header.forgottenThroughIndex()));
+        AppliedState state =
+                new AppliedState(shardId, RequestHistory.load(store, shardId, header.forgottenThroughIndex()));
         state.appliedPosition = header.appliedPosition();
         state.writtenIndex = header.appliedPosition().index();
         state.catalogVersion = header.catalogVersion();

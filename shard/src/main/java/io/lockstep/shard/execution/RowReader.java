@@ -5,7 +5,7 @@ import io.lockstep.storage.StateReader.EntryVisitor;
 import org.jspecify.annotations.Nullable;
 
 /** The rows and index entries that a statement reads, by storage key. */
-public interface RowSource {
+public interface RowReader {
     /** Returns a table row. Index entries are only scanned. */
     byte @Nullable [] get(ByteKey key);
 

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Sends the rows of a source to the client in portions, no faster than the client reads them. */
-final class RowCursor {
+final class ResultCursor {
     static final long ALL_ROWS = Long.MAX_VALUE;
 
     private final RowSource source;
@@ -23,7 +23,7 @@ final class RowCursor {
     private long sentRowCount;
 
     /** Creates a cursor. {@code command} is the tag of the statement that produces the rows. */
-    RowCursor(RowSource source, String command) {
+    ResultCursor(RowSource source, String command) {
         this.source = source;
         this.command = command;
     }

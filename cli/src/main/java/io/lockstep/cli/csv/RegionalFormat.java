@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The regional conventions in which a file spells numbers and dates. Where one is null it is unknown, and a value that
  * depends on it is refused.
  */
-record Spelling(@Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder, boolean isSemicolonDelimited) {
+record RegionalFormat(
+        @Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder, boolean isSemicolonDelimited) {
     private static final int MONTH_COUNT = 12;
     private static final Pattern YEAR_LAST_DATE = Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4})\\b(.*)");
     private static final Pattern YEAR_FIRST_DATE = Pattern.compile("(\\d{4})[./](\\d{1,2})[./](\\d{1,2})\\b(.*)");
@@ -52,12 +53,12 @@ record Spelling(@Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder
         }
     }
 
-    /** Returns this spelling with the convention that {@code text} proves, if that was unknown. */
-    Spelling learnFrom(String text, SqlType type) {
+    /** Returns this format with the convention that {@code text} proves, if that was unknown. */
+    RegionalFormat inferConvention(String text, SqlType type) {
         if (decimalMark == null
                 && isNumber(type)
                 && DecimalMark.POINT.accepts(text) != DecimalMark.COMMA.accepts(text)) {
-            return new Spelling(
+            return new RegionalFormat(
                     DecimalMark.POINT.accepts(text) ? DecimalMark.POINT : DecimalMark.COMMA,
                     dateOrder,
                     isSemicolonDelimited);
@@ -65,10 +66,10 @@ record Spelling(@Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder
         Matcher date = YEAR_LAST_DATE.matcher(text);
         if (dateOrder == null && hasDate(type) && date.matches()) {
             if (Integer.parseInt(date.group(3)) > MONTH_COUNT) {
-                return new Spelling(decimalMark, DateOrder.MDY, isSemicolonDelimited);
+                return new RegionalFormat(decimalMark, DateOrder.MDY, isSemicolonDelimited);
             }
             if (Integer.parseInt(date.group(1)) > MONTH_COUNT || date.group(2).equals(".")) {
-                return new Spelling(decimalMark, DateOrder.DMY, isSemicolonDelimited);
+                return new RegionalFormat(decimalMark, DateOrder.DMY, isSemicolonDelimited);
             }
         }
         return this;

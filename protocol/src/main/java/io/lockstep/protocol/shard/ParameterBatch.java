@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the parameter rows of one shard for {@link ShardClient#executeBatch}. */
-public final class RowBatch {
+public final class ParameterBatch {
     private static final int TARGET_BYTES = 64 << 10;
 
     private final ByteWriter rows = new ByteWriter(1024);

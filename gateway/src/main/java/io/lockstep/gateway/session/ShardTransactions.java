@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * as late as possible, so that a pipelined transaction reaches its shard as one request. There is more than one key
  * only under {@code per_key} atomicity.
  */
-final class WriteSet {
+final class ShardTransactions {
     private static final int MAX_KEY_COUNT = 10_000;
     private static final int MAX_CONCURRENT_REQUESTS = 256;
     private static final int FULL_CALL_COUNT = 1024;
@@ -60,7 +60,7 @@ final class WriteSet {
     /** The error of a write, which stands until a rollback to a savepoint. */
     private @Nullable SqlError failure;
 
-    WriteSet(Session session) {
+    ShardTransactions(Session session) {
         this.session = session;
     }
 

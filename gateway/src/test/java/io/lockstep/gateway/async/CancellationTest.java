@@ -1,9 +1,7 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.gateway.async.Cancellation;
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;

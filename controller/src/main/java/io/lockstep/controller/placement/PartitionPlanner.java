@@ -12,10 +12,10 @@ import java.util.List;
  * Chooses the nodes of each projector or view partition. All dataflows share one layout, so that their frames to a node
  * share a socket write and a key has one owner in every index.
  */
-public final class LayoutPlanner {
+public final class PartitionPlanner {
     private static final int MIN_AUTOMATIC_VIEW_REPLICAS = 2;
 
-    private LayoutPlanner() {}
+    private PartitionPlanner() {}
 
     /** Returns the layout of {@code role} that follows {@code current}. A partition without a usable node is empty. */
     public static List<List<Integer>> planLayout(ClusterMetadata metadata, Role role, List<List<Integer>> current) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a write once for each row of a stream. The rows join the session's transaction, except that a large
  * {@code per_key} statement is handed to a {@link BulkWriter}, which commits as it goes.
  */
-final class RowWriter {
+final class RowStreamWriter {
     /** A block can still roll back a statement of this size. Outside a block nothing is gained by waiting as long. */
     private static final int BLOCK_BUFFER_ROWS = 4096;
 
@@ -39,7 +39,7 @@ final class RowWriter {
     private long bufferedBytes;
     private @Nullable BulkWriter bulkWriter;
 
-    RowWriter(Session session, PreparedWrite write, Object[] parameters) {
+    RowStreamWriter(Session session, PreparedWrite write, Object[] parameters) {
         this.session = session;
         this.write = write;
         this.parameters = parameters;
