@@ -27,7 +27,7 @@ final class PageScanner {
     private final BlockAccess access;
     private final RowCursor cursor;
     private final RowBatch batch;
-    private final RowWriter rowWriter;
+    private final RowEncoder rowEncoder;
     private long remainingOffset;
     private long remainingLimit;
     private int rowCount;
@@ -38,7 +38,7 @@ final class PageScanner {
         this.access = access;
         cursor = new RowCursor(access);
         batch = new RowBatch(access);
-        rowWriter = new RowWriter(access, batch);
+        rowEncoder = new RowEncoder(access, batch);
     }
 
     /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
@@ -113,7 +113,7 @@ final class PageScanner {
                 remainingOffset = copy;
                 return false;
             }
-            if (!rowWriter.writeRow(program, row, output)) {
+            if (!rowEncoder.writeRow(program, row, output)) {
                 break;
             }
             rowCount++;

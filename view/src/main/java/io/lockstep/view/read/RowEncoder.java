@@ -13,7 +13,7 @@ import io.lockstep.view.table.BlockAccess;
 import java.util.List;
 
 /** Encodes the rows of a {@link RowBatch} in the {@link RowEncoding} of a program. */
-final class RowWriter {
+final class RowEncoder {
     private static final byte DATA_ROW_TYPE = 'D';
 
     private final BlockAccess access;
@@ -21,7 +21,7 @@ final class RowWriter {
     private final ByteWriter storedRow = new ByteWriter();
     private final ByteWriter scratch = new ByteWriter();
 
-    RowWriter(BlockAccess access, RowBatch batch) {
+    RowEncoder(BlockAccess access, RowBatch batch) {
         this.access = access;
         this.batch = batch;
     }
