@@ -8,10 +8,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SessionTokenTest {
+    /** The gateway's TokenTest has the same text, which keeps the two codecs compatible. */
     @Test
-    void roundTripsThroughText() throws SQLException {
+    void matchesFormatVersion1() throws SQLException {
+        String expectedText = "Af_________7gICAgIAgAH__B4ABngLDNg";
         var token = new SessionToken(-5, 1L << 40, Map.of(0L, 127L, 1023L, 128L));
-        assertThat(SessionToken.decode(token.encode())).isEqualTo(token);
+        assertThat(token.encode()).isEqualTo(expectedText);
+        assertThat(SessionToken.decode(expectedText)).isEqualTo(token);
     }
 
     @Test

@@ -101,4 +101,17 @@ class TokenTest {
                 .boxed()
                 .collect(Collectors.toMap(token::getShardId, token::getLogIndex));
     }
+
+    /** Applications store tokens, and the JDBC driver's SessionTokenTest checks its codec against the same text. */
+    @Test
+    void matchesFormatVersion1() {
+        String expectedText = "Af_________7gICAgIAgAH__B4ABngLDNg";
+        Token token = new Token();
+        token.addCut(1L << 40);
+        token.addPosition(0, 127);
+        token.addPosition(1023, 128);
+
+        assertThat(token.encode(-5)).isEqualTo(expectedText);
+        assertThat(Token.decode(expectedText, -5, 1024).encode(-5)).isEqualTo(expectedText);
+    }
 }
