@@ -21,7 +21,8 @@ once that read is 400 ms overdue. The read is routed like any other, so it measu
 | Hold each batch; retry the probe for 60 s (one run, on a later build with ZGC) | 8.8 | 51,000 | 53 |
 
 With the 5 s timeout, the standard load still ended 60 to 88 s behind. The likely cause is that each timeout released more
-rows than the views had applied meanwhile. The last variant is the one in use.
+rows than the views had applied meanwhile. The last variant is the one in use. With 5.1 million orders (one run), its
+worst lag was 9.6 s at 58,000 orders/s, and the views caught up 1.6 s after the load.
 
 ## What remains
 
