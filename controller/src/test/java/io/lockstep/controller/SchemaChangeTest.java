@@ -64,6 +64,14 @@ class SchemaChangeTest {
     }
 
     @Test
+    void replacementWithTheSameQueryIsUnreadableAtEarlierCuts() {
+        View view = cluster.createView("v", Plans.scanTable(table));
+        long createdAtCut = getOnlyDataflow(State.ACTIVE).activeFromCut();
+        cluster.awaitValue(cluster.startChange(new CatalogChange.ReplaceView(view)));
+        assertThat(getOnlyDataflow(State.ACTIVE).activeFromCut()).isGreaterThan(createdAtCut);
+    }
+
+    @Test
     void truncateSwapsAllDependentsAndRenameRebuildsNothing() {
         View inner = cluster.createView("inner", Plans.scanTable(table));
         cluster.createView("outer", Plans.scanView(inner));

@@ -70,9 +70,6 @@ class FaultIT {
                 Collections.shuffle(faults, random);
                 for (Fault fault : faults) {
                     injector.injectFault(fault);
-                    assertThat(cluster.getStatus().findValuesAsText("state"))
-                            .as("node states after %s", fault)
-                            .doesNotContain("down");
                 }
             }
             recorder.finishRecording();

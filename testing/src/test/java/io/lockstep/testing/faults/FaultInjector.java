@@ -1,5 +1,7 @@
 package io.lockstep.testing.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.lockstep.testing.process.Commands;
@@ -58,8 +60,23 @@ final class FaultInjector {
             }
         }
         sleepRandomInterval();
+        if (fault != Fault.KILL_ALL) {
+            assertDownNodes(fault == Fault.PAUSE ? List.of() : List.of(nodeId));
+        }
         cluster.startStoppedNodes();
         sleepRandomInterval();
+        assertDownNodes(List.of());
+    }
+
+    /** Without this, the next start would hide a node that exited by itself. */
+    private void assertDownNodes(List<Integer> expectedNodeIds) throws IOException {
+        List<String> states = cluster.getStatus().findValuesAsText("state");
+        assertThat(IntStream.range(0, nodeCount)
+                        .filter(nodeId -> states.get(nodeId).equals("down"))
+                        .boxed()
+                        .toList())
+                .as("nodes that are down")
+                .isEqualTo(expectedNodeIds);
     }
 
     private void pauseNode(int nodeId) throws InterruptedException {

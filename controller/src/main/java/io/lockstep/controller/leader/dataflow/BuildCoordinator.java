@@ -62,7 +62,7 @@ public final class BuildCoordinator {
         }
         int idCount = catalog.apply(change).nextId() - catalog.nextId();
         metadata.setCatalog(catalog.reserveIds(idCount));
-        advanceBuild(new Build(requestId, change, catalog.nextId(), List.of(), List.of(), 0));
+        advanceBuild(new Build(requestId, change, catalog.nextId(), listReplacedIndexIds(change), List.of(), 0));
     }
 
     public void startRelationRebuild(UUID requestId, int relationId) {
@@ -70,11 +70,7 @@ public final class BuildCoordinator {
         if (metadata.catalog().findRelation(relationId) == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation with OID " + relationId + " does not exist");
         }
-        List<Integer> indexIds = metadata.listDataflows(Dataflow.State.ACTIVE).stream()
-                .filter(dataflow -> dataflow.definition().relationId() == relationId)
-                .map(Dataflow::indexId)
-                .toList();
-        advanceBuild(new Build(requestId, null, 0, indexIds, List.of(), 0));
+        advanceBuild(new Build(requestId, null, 0, listIndexIds(relationId), List.of(), 0));
     }
 
     /** Cancels a request that has no outcome yet, even one that has not arrived. */
@@ -111,6 +107,29 @@ public final class BuildCoordinator {
                 build.dataflowIds().stream().filter(id -> id != dataflowId).toList();
         draft.put(build.withDataflows(remainingIds, build.restartCount() + 1));
         plannedCatalogVersions.remove(build.key());
+    }
+
+    /**
+     * A replaced view is rebuilt even if its query is unchanged: an existing dataflow stays readable at older cuts, which
+     * may lack the earlier writes of the session that replaced it.
+     */
+    private List<Integer> listReplacedIndexIds(CatalogChange change) {
+        return switch (change) {
+            case CatalogChange.ReplaceView replace ->
+                listIndexIds(replace.view().id());
+            case CatalogChange.Batch batch ->
+                batch.changes().stream()
+                        .flatMap(part -> listReplacedIndexIds(part).stream())
+                        .toList();
+            default -> List.of();
+        };
+    }
+
+    private List<Integer> listIndexIds(int relationId) {
+        return metadata.listDataflows(Dataflow.State.ACTIVE).stream()
+                .filter(dataflow -> dataflow.definition().relationId() == relationId)
+                .map(Dataflow::indexId)
+                .toList();
     }
 
     private void checkBuildLimit() {
