@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
@@ -40,6 +42,8 @@ final class ShardTransactions {
         boolean isLocked;
         boolean hasWrites;
         boolean isCommitted;
+        boolean isMoveSource;
+        boolean isMoveDestination;
 
         @Nullable
         SqlError error;
@@ -91,6 +95,22 @@ final class ShardTransactions {
             unsentCallCount++;
             unsentBytes += call.estimateBytes();
         }
+    }
+
+    void recordRowMove(ByteKey sourceKey, ByteKey destinationKey) {
+        if (sourceKey.equals(destinationKey)) {
+            return;
+        }
+        Participant source = requireNonNull(participants.get(sourceKey));
+        Participant destination = requireNonNull(participants.get(destinationKey));
+        if (source.isMoveDestination || destination.isMoveSource) {
+            throw new SqlException(
+                            SqlState.INVALID_TRANSACTION_STATE,
+                            "a transaction cannot move rows both to and from one shard key value")
+                    .withHint("Run each UPDATE of the shard key in its own transaction.");
+        }
+        source.isMoveSource = true;
+        destination.isMoveDestination = true;
     }
 
     boolean isFull() {
@@ -160,12 +180,10 @@ final class ShardTransactions {
         CompletableFuture<Void> replies;
         if (targets.size() == 1) {
             replies = send(targets.getFirst(), commits);
+        } else if (commits && targets.stream().anyMatch(participant -> participant.isMoveSource)) {
+            replies = commitMoveSourcesLast(targets);
         } else {
-            Iterator<Participant> queue = targets.iterator();
-            CompletableFuture<?>[] senders =
-                    new CompletableFuture<?>[Math.min(targets.size(), MAX_CONCURRENT_REQUESTS)];
-            Arrays.setAll(senders, _ -> Futures.repeatWhile(queue::hasNext, () -> send(queue.next(), commits)));
-            replies = CompletableFuture.allOf(senders);
+            replies = sendConcurrently(targets, commits);
         }
         // A commit in flight may still succeed, so a cancellation only ends lock waits and the replies decide.
         return session.cancellation()
@@ -177,6 +195,31 @@ final class ShardTransactions {
                     }
                 })
                 .thenRun(() -> throwFirstError(targets, commits));
+    }
+
+    /** Commits the deletion of moved rows only once a cut covers their insertion, so that no read misses a row. */
+    private CompletableFuture<Void> commitMoveSourcesLast(List<Participant> targets) {
+        List<Participant> sources =
+                targets.stream().filter(target -> target.isMoveSource).toList();
+        List<Participant> others =
+                targets.stream().filter(target -> !target.isMoveSource).toList();
+        return sendConcurrently(others, true)
+                .thenCompose(_ -> others.stream().allMatch(participant -> participant.isCommitted)
+                        ? session.token()
+                                .awaitAdmission(SessionToken.NO_SHARD)
+                                .thenCompose(_ -> sendConcurrently(sources, true))
+                        : Futures.DONE)
+                .exceptionally(cause -> {
+                    sources.getFirst().error = Futures.toSqlError(cause);
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Void> sendConcurrently(List<Participant> targets, boolean commits) {
+        Iterator<Participant> queue = targets.iterator();
+        CompletableFuture<?>[] senders = new CompletableFuture<?>[Math.min(targets.size(), MAX_CONCURRENT_REQUESTS)];
+        Arrays.setAll(senders, _ -> Futures.repeatWhile(queue::hasNext, () -> send(queue.next(), commits)));
+        return CompletableFuture.allOf(senders);
     }
 
     /** Never fails: the outcome is recorded in {@code participant}. */

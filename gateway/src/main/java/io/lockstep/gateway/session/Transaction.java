@@ -165,6 +165,11 @@ public final class Transaction {
         writes.add(shardKey, call);
     }
 
+    /** Makes {@code sourceKey} commit only after {@code destinationKey} has. Both keys must have been enqueued. */
+    public void recordRowMove(ByteKey sourceKey, ByteKey destinationKey) {
+        requireNonNull(writes).recordRowMove(sourceKey, destinationKey);
+    }
+
     /** Throws unless this transaction may write under more than one shard key value. */
     public void checkSecondKey() {
         if (getIsolation() != Isolation.READ_COMMITTED) {

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An INSERT, UPDATE or DELETE, compiled as far as the gateway needs to route it. It belongs to one event loop. */
@@ -44,6 +45,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final Evaluator shardKey;
     private final List<ParameterComputation> computations;
     private final @Nullable PreparedQuery source;
+    /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
+    private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
 
     /** Prepares {@code command}. {@code rebinder} binds its statement against a newer catalog. */
     public PreparedWrite(Catalog catalog, Command.Write command, Function<Catalog, Command.Write> rebinder) {
@@ -60,6 +63,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
         source = command.source() == null
                 ? null
                 : new PreparedQuery(catalog, command.source(), !(command.plan() instanceof WritePlan.Insert));
+        shardKeyUpdateFactory =
+                command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
+                        ? parameterCount -> new ShardKeyUpdate(catalog, update, parameterCount)
+                        : null;
     }
 
     /** Queues the statement in the session's transaction. */
@@ -69,6 +76,10 @@ public final class PreparedWrite implements ShardCall.Replanner {
                     .thenCompose(rows -> new RowStreamWriter(session, this, parameters).writeAll(rows));
         }
         Object[] allParameters = computations.isEmpty() ? parameters : extendParameters(parameters, NO_ROW);
+        if (shardKeyUpdateFactory != null && session.settings().isPerKey()) {
+            ShardKeyUpdate update = shardKeyUpdateFactory.apply(allParameters.length);
+            return computeParameters(session, allParameters).thenCompose(_ -> update.execute(session, allParameters));
+        }
         return computeParameters(session, allParameters).thenApply(_ -> {
             ShardCall call = createCall(allParameters, null);
             session.transaction().enqueue(evaluateShardKey(session, allParameters), call);
@@ -80,10 +91,14 @@ public final class PreparedWrite implements ShardCall.Replanner {
     public ShardPlan replan(Catalog catalog) {
         Command.Write rebound = rebinder.apply(catalog);
         if (!describeInterface(rebound).equals(describeInterface(command))) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change");
+            throw createSchemaChangeError();
         }
         return ShardPlan.ofWrite(catalog, rebound.plan());
+    }
+
+    static SqlException createSchemaChangeError() {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change");
     }
 
     int tableId() {

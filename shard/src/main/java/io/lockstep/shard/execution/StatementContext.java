@@ -76,7 +76,9 @@ final class StatementContext implements EvaluationContext {
     private static SqlException createSecondShardKeyError() {
         return SqlException.createSecondShardKeyError()
                 .withHint(
-                        "To move a row to another shard key value, insert it there and delete it in a second transaction.");
+                        "To change a shard key, SET lockstep.atomicity = 'per_key' and use UPDATE ... WHERE key = value"
+                                + " on a table that no foreign key references. Otherwise insert the new row, then delete"
+                                + " the old one in a second transaction.");
     }
 
     /** Returns false if this statement has already inserted or updated the row. */

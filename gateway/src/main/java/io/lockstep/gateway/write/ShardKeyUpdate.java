@@ -1,0 +1,82 @@
+package io.lockstep.gateway.write;
+
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.gateway.session.Transaction;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.storage.ByteKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs a {@code per_key} UPDATE that assigns the shard key as a DELETE that returns the updated rows, and an INSERT of
+ * each. The old rows stay locked, and their deletion commits only after the insertions, so a failure can leave both
+ * versions of a row but never neither.
+ */
+final class ShardKeyUpdate {
+    private final PreparedWrite delete;
+    private final PreparedWrite insert;
+
+    /** Prepares {@code update}, whose expressions read {@code parameterCount} parameters. */
+    ShardKeyUpdate(Catalog catalog, WritePlan.Update update, int parameterCount) {
+        Table table = catalog.getTable(update.tableId());
+        List<Expression> updatedRow = new ArrayList<>(Plans.getColumnReferences(Plans.scanTable(table)));
+        List<Expression> values = new ArrayList<>();
+        for (Expression column : updatedRow) {
+            values.add(new Expression.Parameter(parameterCount + values.size(), column.type()));
+        }
+        update.assignments().forEach(assignment -> updatedRow.set(assignment.column(), assignment.value()));
+        delete = prepareWrite(
+                catalog,
+                new WritePlan.Delete(table.id(), update.shardKey(), update.filter(), update.access(), updatedRow));
+        insert = prepareWrite(
+                catalog,
+                new WritePlan.Insert(
+                        table.id(), values.get(table.getShardKeyColumn()), values, null, update.returning()));
+    }
+
+    /** Returns whether {@code update} assigns the shard key of a table on which a DELETE triggers no referential action. */
+    static boolean isApplicable(Catalog catalog, WritePlan.Update update) {
+        int shardKeyColumn = catalog.getTable(update.tableId()).getShardKeyColumn();
+        return update.assignments().stream().anyMatch(assignment -> assignment.column() == shardKeyColumn)
+                && catalog.tables().stream()
+                        .flatMap(table -> table.foreignKeys().stream())
+                        .noneMatch(key -> key.parentTableId() == update.tableId());
+    }
+
+    CompletableFuture<WriteOutcome> execute(Session session, Object[] parameters) {
+        Transaction transaction = session.transaction();
+        ByteKey sourceKey = delete.evaluateShardKey(session, parameters);
+        ShardCall deleteCall = delete.createCall(parameters, null);
+        List<ShardCall> insertCalls = new ArrayList<>();
+        session.recordProgress();
+        transaction.enqueue(sourceKey, deleteCall);
+        return transaction
+                .flush()
+                .thenCompose(_ -> Futures.forEach(deleteCall.getResult().decodeRows(), row -> {
+                    Object[] insertParameters = insert.extendParameters(parameters, row);
+                    ByteKey destinationKey = insert.evaluateShardKey(session, insertParameters);
+                    insertCalls.add(insert.createCall(insertParameters, null));
+                    transaction.enqueue(destinationKey, insertCalls.getLast());
+                    transaction.recordRowMove(sourceKey, destinationKey);
+                    return transaction.isQueueFull() ? transaction.flush() : Futures.DONE;
+                }))
+                // A constraint violation must fail the statement before any key commits.
+                .thenCompose(_ -> transaction.flush())
+                .thenApply(_ -> new WriteOutcome(insertCalls, 0));
+    }
+
+    private static PreparedWrite prepareWrite(Catalog catalog, WritePlan plan) {
+        // Both plans must use one schema version, or the INSERT would omit a new column.
+        return new PreparedWrite(catalog, new Command.Write(plan, null, List.of()), _ -> {
+            throw PreparedWrite.createSchemaChangeError();
+        });
+    }
+}
