@@ -11,6 +11,7 @@ import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,19 @@ final class CompiledTable {
         Object[] values = missingValues.clone();
         RowCodec.decodeInto(encoded, 0, encoded.length, null, values);
         return new TableRow(key, encoded, values);
+    }
+
+    /** Like {@link #createRow}, but reports a reference across shards in preference to a second shard key value. */
+    TableRow createUpdatedRow(TableRow before, Object[] values, StatementContext context) {
+        for (Reference reference : incomingReferences) {
+            if (!reference.isLocal()
+                    && !Arrays.equals(
+                            KeyCodec.encodeColumns(before.values(), primaryKey),
+                            KeyCodec.encodeColumns(values, primaryKey))) {
+                throw ConstraintErrors.createReferencedAcrossShards(reference);
+            }
+        }
+        return createRow(values, context);
     }
 
     /** Checks {@code values} against the single-row constraints and the statement's shard key, and encodes them. */

@@ -103,7 +103,7 @@ final class WriteRunner implements CompiledPlan.Runner {
             if (updates && condition.test(input, context)) {
                 write(
                         existing,
-                        table.createRow(assignments.apply(existing.values(), input, context), context),
+                        table.createUpdatedRow(existing, assignments.apply(existing.values(), input, context), context),
                         context,
                         writer);
             }
@@ -137,7 +137,7 @@ final class WriteRunner implements CompiledPlan.Runner {
             for (TableRow row : finder.findAll(context)) {
                 write(
                         row,
-                        table.createRow(assignments.apply(row.values(), row.values(), context), context),
+                        table.createUpdatedRow(row, assignments.apply(row.values(), row.values(), context), context),
                         context,
                         writer);
             }

@@ -2,7 +2,7 @@ package io.lockstep.testing.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.gateway.statement.PreparedStatement;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +73,18 @@ class ShardKeyUpdateIT extends TwoSessionFixture {
         first.assertFails("25000", bind(MOVE_ROWS), "per_key");
 
         assertThat(queryItems()).isEqualTo(ORIGINAL_ROWS);
+    }
+
+    @Test
+    void rejectsKeyChangeOfParentReferencedAcrossShards() throws Exception {
+        first.execute(
+                "CREATE TABLE parents (id int PRIMARY KEY)",
+                "CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES parents)",
+                "INSERT INTO parents VALUES (1)",
+                "UPDATE parents SET id = 1 WHERE id = 1");
+
+        first.assertFails("0A000", "UPDATE parents SET id = 2 WHERE id = 1", "across shards");
+        first.assertFails("0A000", "INSERT INTO parents VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2");
     }
 
     private String queryItems() throws SQLException {
