@@ -2,9 +2,10 @@ package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.replication.ReplicatedGroup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * failures, so that a duplicate cannot succeed after the client was told that nothing was written.
  */
 public final class ResponseCache {
-    private static final int MAX_CLIENT_COUNT = 16_384;
+    static final int MAX_CLIENT_COUNT = 16_384;
 
     /** The requests that one client has not finished with. */
     static final class ClientRequests {
@@ -69,16 +70,26 @@ public final class ResponseCache {
         return completeAfterIndex;
     }
 
-    ClientRequests getClient(long clientId, ReplicatedGroup group) {
+    ClientRequests getClient(long clientId, LongSupplier lastIndex) {
         ClientRequests client = clients.getAndMoveToLast(clientId);
         if (client == null) {
+            if (clients.size() >= MAX_CLIENT_COUNT) {
+                evictOldestIdleClient();
+                completeAfterIndex = lastIndex.getAsLong();
+            }
             client = new ClientRequests();
             clients.put(clientId, client);
-            if (clients.size() > MAX_CLIENT_COUNT) {
-                clients.removeFirst();
-                completeAfterIndex = group.lastPosition().index();
-            }
         }
         return client;
+    }
+
+    /** A running request is not in the replicated history yet, so forgetting it would let its duplicate run too. */
+    private void evictOldestIdleClient() {
+        for (Iterator<ClientRequests> candidates = clients.values().iterator(); candidates.hasNext(); ) {
+            if (!candidates.next().results.containsValue(null)) {
+                candidates.remove();
+                return;
+            }
+        }
     }
 }

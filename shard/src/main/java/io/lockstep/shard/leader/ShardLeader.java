@@ -51,7 +51,8 @@ public final class ShardLeader {
     }
 
     public void onRequest(Address sender, Request message) {
-        ResponseCache.ClientRequests client = responses.getClient(message.clientId(), group);
+        ResponseCache.ClientRequests client = responses.getClient(
+                message.clientId(), () -> group.lastPosition().index());
         if (!client.start(message)) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {
