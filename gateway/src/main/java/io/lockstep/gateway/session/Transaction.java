@@ -189,6 +189,10 @@ public final class Transaction {
 
     /** Returns {@code error}, extended by what this transaction has committed despite it. */
     public SqlError describeFailure(SqlError error) {
+        if (holdsOneCut() && snapshot != null && error.sqlState().equals(SqlState.SNAPSHOT_TOO_OLD)) {
+            // A failover or a pause can cost a transaction its cut. Frameworks retry 40001, but not 72000.
+            return new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()).withHint("Retry the transaction.");
+        }
         return hasCommittedEarly ? PartialCommits.describe(error, "earlier writes of this transaction") : error;
     }
 
