@@ -44,7 +44,7 @@ record SessionToken(long clusterId, long cut, Map<Long, Long> positions) {
                 .put(FORMAT_VERSION)
                 .putLong(clusterId);
         writeVarLong(output, cut);
-        positions.forEach((shardId, index) -> {
+        new TreeMap<>(positions).forEach((shardId, index) -> {
             writeVarLong(output, shardId);
             writeVarLong(output, index);
         });

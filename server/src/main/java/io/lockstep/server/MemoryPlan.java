@@ -7,7 +7,7 @@ import java.util.List;
 /** Divides the memory limit of a node process among the heap, socket buffers, the state stores and the JVM itself. */
 public record MemoryPlan(long processBytes) {
     private static final long MIN_PROCESS_BYTES = 512L << 20;
-    private static final long MIN_JVM_OVERHEAD_BYTES = 200L << 20;
+    private static final long MIN_JVM_OVERHEAD_BYTES = 240L << 20;
     private static final long MAX_JVM_OVERHEAD_BYTES = 400L << 20;
 
     public MemoryPlan {
