@@ -2,6 +2,8 @@ package io.lockstep.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Divides the memory limit of a node process among the heap, socket buffers, the state stores and the JVM itself. */
@@ -9,6 +11,9 @@ public record MemoryPlan(long processBytes) {
     private static final long MIN_PROCESS_BYTES = 512L << 20;
     private static final long MIN_JVM_OVERHEAD_BYTES = 240L << 20;
     private static final long MAX_JVM_OVERHEAD_BYTES = 400L << 20;
+
+    /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/tail-latency.md. */
+    private static final long MIN_ZGC_HEAP_BYTES = 4L << 30;
 
     public MemoryPlan {
         checkArgument(
@@ -29,7 +34,12 @@ public record MemoryPlan(long processBytes) {
     }
 
     public List<String> toJvmOptions() {
-        return List.of("-Xmx" + (heapBytes() >> 20) + "m", "-XX:+ExitOnOutOfMemoryError");
+        List<String> options = new ArrayList<>(
+                heapBytes() >= MIN_ZGC_HEAP_BYTES
+                        ? List.of("-XX:+UseZGC", "-XX:-ZUncommit")
+                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xms" + (heapBytes() >> 20) + "m"));
+        Collections.addAll(options, "-Xmx" + (heapBytes() >> 20) + "m", "-XX:+ExitOnOutOfMemoryError");
+        return options;
     }
 
     private long computeShare(int percent) {

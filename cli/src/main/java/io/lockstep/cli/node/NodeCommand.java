@@ -46,9 +46,6 @@ import picocli.CommandLine.Option;
         defaultValueProvider = NodeDefaults.class)
 public final class NodeCommand implements Callable<Integer> {
     private static final List<String> JVM_OPTIONS = List.of(
-            // G1's young pauses alone exceed the latency limits; see journal/tail-latency.md.
-            "-XX:+UseZGC",
-            "-XX:-ZUncommit",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+IgnoreUnrecognizedVMOptions",
             "-XX:+UseTransparentHugePages",
