@@ -75,6 +75,10 @@ public final class Futures {
         return unwrap(failure) instanceof SqlException e && e.error().equals(error);
     }
 
+    public static boolean hasSqlState(Throwable failure, String sqlState) {
+        return unwrap(failure) instanceof SqlException e && e.error().sqlState().equals(sqlState);
+    }
+
     /** Returns what to tell the client about {@code failure}, and logs it if it is a bug. */
     public static SqlError toSqlError(Throwable failure) {
         return SqlException.convertFailure(unwrap(failure), "internal error");

@@ -30,12 +30,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the portals of one session and writes their results. */
 public final class StatementExecutor {
+    private static final int MAX_EXPIRED_CUT_RETRIES = 3;
+
     private final Session session;
     private final Transaction transaction;
     private final StatementRegistry registry;
     private final DeferredReplies replies;
     private @Nullable Command previousCommand;
     private @Nullable ReadAhead readAhead;
+    private int expiredCutRetryCount;
 
     public StatementExecutor(Session session, StatementRegistry registry) {
         this.session = session;
@@ -53,6 +56,7 @@ public final class StatementExecutor {
             return flushWrites().thenCompose(_ -> sendRows(portal, rowLimit));
         }
         portal.markStarted();
+        expiredCutRetryCount = 0;
         boolean joinsQueuedWrites = command instanceof Command.Write || command instanceof SessionCommand.Commit;
         return replies.isEmpty() || joinsQueuedWrites
                 ? start(portal, rowLimit)
@@ -101,7 +105,7 @@ public final class StatementExecutor {
                 : transaction.getSchemaChanges().publishEarly().thenCompose(_ -> start(portal, rowLimit));
     }
 
-    /** Runs the statement, and starts it again under a newer schema if its plan turns out to be stale. */
+    /** Runs the statement, and starts it again if its plan is stale or its cut expires before it has had any effect. */
     private CompletableFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
         int writtenTableId = statement.getWrittenTableId();
         if (transaction.isTableLockedByOther(statement.catalog(), writtenTableId)) {
@@ -115,12 +119,31 @@ public final class StatementExecutor {
             return outcome;
         }
         return outcome.exceptionallyCompose(failure -> {
-            if (!Futures.isError(failure, ShardResult.STALE_PLAN) || session.progress() != progress) {
+            boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
+            if (session.progress() != progress || !(isStale || canRetryAtNewerCut(statement, failure))) {
                 return outcome;
             }
             portal.close();
-            return session.awaitCatalogAfter(statement.catalog().version()).thenCompose(_ -> start(portal, rowLimit));
+            CompletableFuture<?> readiness =
+                    isStale ? session.awaitCatalogAfter(statement.catalog().version()) : advancePastExpiredCut();
+            return readiness.thenCompose(_ -> start(portal, rowLimit));
         });
+    }
+
+    /** The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. */
+    private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure) {
+        return statement.command() instanceof Command.Query
+                && !transaction.holdsOneCut()
+                && expiredCutRetryCount < MAX_EXPIRED_CUT_RETRIES
+                && Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD);
+    }
+
+    private CompletableFuture<Void> advancePastExpiredCut() {
+        expiredCutRetryCount++;
+        long expiredCut = session.token().minimumCut();
+        return session.awaitCut(cut -> cut.number() > expiredCut, _ -> "this node has no cut after " + expiredCut)
+                .thenRun(() -> session.token()
+                        .addCut(session.lane().cluster().latestCut().number()));
     }
 
     private CompletableFuture<Void> dispatch(CompiledStatement statement, Portal portal, long rowLimit) {
