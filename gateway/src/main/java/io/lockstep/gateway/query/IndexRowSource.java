@@ -20,6 +20,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class IndexRowSource implements RowSource {
     private static final int INITIAL_PAGE_BYTES = 4096;
 
+    private static final int MAX_HELD_PAGES = 64;
+    private static final int MAX_HELD_BYTES = 16 * 1024;
+
     private record PartitionRange(int partition, KeyRange range) {}
 
     private final Session session;
@@ -42,6 +46,7 @@ final class IndexRowSource implements RowSource {
     private final ArrayDeque<PartitionRange> ranges = new ArrayDeque<>();
     private final long rowLimitPerRange;
     private long cut;
+    private long readByteCount;
     private @Nullable ReadRequest continuation;
     private Cancellable pendingRead = Cancellable.NONE;
     private Cancellable pin = Cancellable.NONE;
@@ -71,6 +76,29 @@ final class IndexRowSource implements RowSource {
 
     @Override
     public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
+        if (cut == Token.NO_CUT && ranges.size() > 1) {
+            fetchFirstPages(new ArrayList<>(), MAX_HELD_PAGES, onPage, onError);
+        } else {
+            fetchPage(onPage, onError);
+        }
+    }
+
+    /** Holds a small result until every range has answered, so that the query can restart if its cut has expired. */
+    private void fetchFirstPages(
+            List<Object[]> rows, int maxPageCount, Consumer<RowPage> onPage, Consumer<SqlError> onError) {
+        fetchPage(
+                page -> {
+                    rows.addAll(page.rows());
+                    if (page.isLast() || maxPageCount == 1 || readByteCount >= MAX_HELD_BYTES) {
+                        onPage.accept(new RowPage(rows, page.isLast()));
+                    } else {
+                        fetchFirstPages(rows, maxPageCount - 1, onPage, onError);
+                    }
+                },
+                onError);
+    }
+
+    private void fetchPage(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
         if (isExhausted()) {
             onPage.accept(new RowPage(List.of(), true));
             return;
@@ -122,6 +150,7 @@ final class IndexRowSource implements RowSource {
 
     private RowPage convertPage(Page page) {
         continuation = page.next();
+        readByteCount += page.rows().length;
         if (cut == Token.NO_CUT) {
             cut = page.cut();
             session.token().addReadCut(cut);

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the portals of one session and writes their results. */
 public final class StatementExecutor {
-    private static final int MAX_EXPIRED_CUT_RETRIES = 3;
 
     private final Session session;
     private final Transaction transaction;
@@ -38,7 +37,7 @@ public final class StatementExecutor {
     private final DeferredReplies replies;
     private @Nullable Command previousCommand;
     private @Nullable ReadAhead readAhead;
-    private int expiredCutRetryCount;
+    private @Nullable Long firstCutExpiryNanos;
 
     public StatementExecutor(Session session, StatementRegistry registry) {
         this.session = session;
@@ -56,7 +55,7 @@ public final class StatementExecutor {
             return flushWrites().thenCompose(_ -> sendRows(portal, rowLimit));
         }
         portal.markStarted();
-        expiredCutRetryCount = 0;
+        firstCutExpiryNanos = null;
         boolean joinsQueuedWrites = command instanceof Command.Write || command instanceof SessionCommand.Commit;
         return replies.isEmpty() || joinsQueuedWrites
                 ? start(portal, rowLimit)
@@ -134,12 +133,16 @@ public final class StatementExecutor {
     private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure) {
         return statement.command() instanceof Command.Query
                 && !transaction.holdsOneCut()
-                && expiredCutRetryCount < MAX_EXPIRED_CUT_RETRIES
+                && (firstCutExpiryNanos == null
+                        || session.lane().loop().nowNanos() - firstCutExpiryNanos
+                                < session.settings().waitTimeoutNanos())
                 && Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD);
     }
 
     private CompletableFuture<Void> advancePastExpiredCut() {
-        expiredCutRetryCount++;
+        if (firstCutExpiryNanos == null) {
+            firstCutExpiryNanos = session.lane().loop().nowNanos();
+        }
         long expiredCut = session.token().minimumCut();
         return session.awaitCut(cut -> cut.number() > expiredCut, _ -> "this node has no cut after " + expiredCut)
                 .thenRun(() -> session.token()
