@@ -1,0 +1,80 @@
+# Fault testing: checking a history exactly
+
+## Problem
+
+The simulator shares the server's assumptions, and replaces the disk, the network and RocksDB. We needed a check that knows
+only the manual, runs on real machines, and still says whether each single read was right.
+
+## Options
+
+Only the last was built.
+
+| Design | Why not |
+| --- | --- |
+| Invariants in the answers, such as a constant sum | A stale but consistent answer passes, and so does a lost transaction. `lockstep bench` already does this. |
+| A search for a linearization | Each write with an unknown outcome stays concurrent with everything after it, and a view read spans 64 logs. |
+| **Writes that record their own order, and reads that report their log positions** | Chosen. It trusts no reported position alone: rows are compared with the model at that position, and positions with acknowledgements. |
+
+A write increments an account's version and appends an entry under that version, so the final table is the commit order. A
+write applied twice shows as two entries. A committed write that was never acknowledged has no known log index: the checker
+keeps an interval, which its neighbours and each read narrow. An empty interval is a violation.
+
+Half of the clients start a new session for each operation. In a long session the token would hide a stale keyed read, a
+stale `'latest'` read, or a build without its creator's writes. Defect 3 was found by such a read.
+
+`ErrorChecker` also rejects any SQLSTATE outside a short list. That looked pedantic, and found three of the five defects.
+
+## Defects found
+
+| # | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 1 | For about 25 s after a node with a corrupt log returned, reads of cuts 100 ms old failed with `72000`, and a rebuild restarted five times | Probably its scans of very old cuts, which filled the shards' memory for before images, so that new pins were refused | Evict the largest pin; finished readers release theirs |
+| 2 | `stored block 1 is missing` in the log of a node that began with an empty disk. No client saw it, and no checker: it was found by reading the logs | A RocksDB insert hint lost puts that followed a range deletion in one batch, in every store | No hint for such batches |
+| 3 | P5: 5 ms after `CREATE OR REPLACE` returned, another node served the view without the creator's earlier write; 1 read in 148,000 | An unchanged query skipped the build, so older cuts stayed readable | Always rebuild |
+| 4 | Read-only transactions on a paused or partitioned node failed with `72000`, which applications do not retry | Their lease had ended, as it must | Report `40001`. The transaction still fails |
+| 5 | A plain `SELECT` failed with `72000` just after a paused node resumed; 1 read in 175,000 | The lagging replica of the first partition chose a cut that the next partition had dropped | Hold a small result until all partitions have answered, and retry at newer cuts until `wait_timeout` |
+
+No check was relaxed. One was added: a node that exits by itself now fails `FaultIT`, where the next start used to hide it.
+
+## Runs
+
+Local runs shared a 32-core machine whose load average was 20 to 80. On nine 2-core virtual machines the faults were: power
+loss of one node and of all, a zone cut off, a one-way partition, three nodes isolated from each other, pauses, a disk at
+20 operations per second, 20% packet loss, an erased disk and, from the second run, a destroyed and replaced machine. The
+background load there offered 55,000 operations per second; `lockstep bench run` does not start while a host is down, so it
+was absent during part of the replacement. Counts are acknowledged writes and answered reads in the history.
+
+| Commit | Cluster | Seed | Faults | Writes | Reads | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| before 82a43c0 | 3 processes | 1 | 7 | 15,000 | 31,000 | Defects 1, 2 |
+| 82a43c0 | 5 processes | 2 | 14 | 42,000 | 83,000 | Defects 1, 2 |
+| 82a43c0 | 9 machines | 1 | 10 | 11,000 | 21,000 | Defect 1 or 4 |
+| 28e0fd4 | 3 processes | 1 | 7 | 19,000 | 39,000 | Passed |
+| 28e0fd4 | 5 processes | 2 | 14 | 60,000 | 119,000 | Passed |
+| 9db52ab | 3 processes on 2 shared cores, 11 minutes | 1 | 7 | 19,000 | 38,000 | Passed |
+| 9db52ab | 5 processes | 3 | 14 | 75,000 | 148,000 | Defect 3 |
+| 9db52ab | 9 machines | 1 | 11 | 42,000 | 86,000 | Defect 4 |
+| 54e8376 | 5 processes | 3 | 14 | 90,000 | 175,000 | Defect 5 |
+| 6759b0a | 9 machines, 21 shards cut off | 1 | 1 | 5,000 | 12,000 | Passed |
+| abecf2a | 3 processes | 1 | 7 | 31,000 | 64,000 | Passed |
+| abecf2a | 5 processes | 2 | 14 | 73,000 | 142,000 | Passed |
+| abecf2a | 5 processes | 3 | 14 | 66,000 | 127,000 | Defect 5 |
+
+## Wrong guesses
+
+- **Stalling a shard between a commit and its cut.** Pausing its replicas right after the acknowledgement lost the race 20 times
+  in 20, even with a cut interval of 1 s. `DelayedShardIT` now also pauses the controller leader during the write.
+- **The first fix of defect 5** (three retries, and none once a row was sent) was made without a reproduction, and the same seed
+  failed again. Looping `SELECT` on a one-row view with three partitions on four nodes, over six pauses, gave 91 errors in 362,000
+  reads with that fix, and none in 322,000 with the second.
+- **Capacity.** A closed loop with the default 384 write connections gave 53,000 operations per second, but a step to three times
+  that, with a hot key, was mostly served. The overload measurement now uses 1,200 write connections for both.
+- **Exactly one shard down.** Nine nodes hold the 64 shards in three replica sets, so the smallest outage is 21 shards.
+
+## Open observations
+
+- An earlier recovery run (28e0fd4, 30,000 operations per second) had no errors, and slowest writes of 1.20 s after a pause and
+  1.26 s after a power loss. Its overload step also produced no `53000`, and recovered in 18 s. A client with a bounded number of
+  requests in flight seems never to reach the server's queue limits.
+- In a saturating closed loop the p99 of token reads was 10 s.
+- While a node takes shard replicas, its state alternates between `up` and `recovering` several times a second.
