@@ -59,6 +59,7 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 | abecf2a | 3 processes | 1 | 7 | 31,000 | 64,000 | Passed |
 | abecf2a | 5 processes | 2 | 14 | 73,000 | 142,000 | Passed |
 | abecf2a | 5 processes | 3 | 14 | 66,000 | 127,000 | Defect 5 |
+| abecf2a | 9 machines | 1 | 11 | 37,000 | 78,000 | Passed |
 
 ## Wrong guesses
 
@@ -78,3 +79,6 @@ was absent during part of the replacement. Counts are acknowledged writes and an
   requests in flight seems never to reach the server's queue limits.
 - In a saturating closed loop the p99 of token reads was 10 s.
 - While a node takes shard replicas, its state alternates between `up` and `recovering` several times a second.
+- Under the full schedule, with drains and rebuilds running, the nine machines served 8,600 to 51,000 reads and 530 to 3,300 writes
+  per second of the background load, by minute. Nearly all of the rest timed out in the client.
+- The nine-machine run was not repeated after the second fix of defect 5 (c4d9a1a).
