@@ -80,7 +80,7 @@ start_postgres() {
 
 measure_capacity() {
   for system in "${!urls[@]}"; do
-    local connections=()
+    local connections=(--warmup 60 --write-connections 768)
     [[ $system != postgres ]] || connections=(--threads 4 --connections 12 --write-connections 24)
     select_server "$system"
     echo "== capacity $system, round $1"

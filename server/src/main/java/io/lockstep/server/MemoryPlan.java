@@ -30,16 +30,21 @@ public record MemoryPlan(long processBytes) {
     }
 
     public long stateStoreBytes() {
-        return computeShare(15);
+        // G1 keeps its own tables outside the heap.
+        return computeShare(usesZgc() ? 15 : 8);
     }
 
     public List<String> toJvmOptions() {
         List<String> options = new ArrayList<>(
-                heapBytes() >= MIN_ZGC_HEAP_BYTES
+                usesZgc()
                         ? List.of("-XX:+UseZGC", "-XX:-ZUncommit")
                         : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xms" + (heapBytes() >> 20) + "m"));
         Collections.addAll(options, "-Xmx" + (heapBytes() >> 20) + "m", "-XX:+ExitOnOutOfMemoryError");
         return options;
+    }
+
+    private boolean usesZgc() {
+        return heapBytes() >= MIN_ZGC_HEAP_BYTES;
     }
 
     private long computeShare(int percent) {

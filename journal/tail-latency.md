@@ -1,0 +1,103 @@
+# Tail latency, and where the CPU goes
+
+## Problem
+
+The [baseline](baseline.md) saturated at 3.8 times PostgreSQL but held the limits at only 1.9 times. A write crosses about
+seven threads before its acknowledgement, and a token read nine more, so a stall on any of three nodes reaches the p99.
+
+All runs below are at the standard size on 8-core virtual machines, with three nodes on six cores. The machines differ
+from each other, so figures from different machines are only indications.
+
+## The collector
+
+G1 paused each node for 20 to 40 ms about once a second, with its young generation already at its minimum.
+
+| Collector, one machine and one run each | Saturated reads/s | Collector's share of CPU |
+| --- | ---: | ---: |
+| G1 | 117,000 | |
+| G1 with a pre-touched heap | 116,000 | 4.9% |
+| G1, promoting after one collection (a later build, as are the next) | 122,000 | 5.0% |
+| Shenandoah | 113,000 | 12.0% |
+| Generational Shenandoah | 127,000 | 6.7% |
+| ZGC | 159,000 | 2.1% |
+| ZGC with huge pages for shared memory | 161,000 | 2.1% |
+
+We took that as a throughput gain for ZGC, which was wrong: it was mostly the machines. Alternating on one machine:
+
+| Run | Saturated reads/s | Page p99 at 45,000 operations/s, ms | Write p99, ms |
+| --- | ---: | ---: | ---: |
+| G1 | 97,000 | 36 | 158 |
+| ZGC | 102,000 | 8.8 | 32 |
+| G1 | 124,000 | 20 | 100 |
+| ZGC | 50,000 | 19 | 92 |
+| G1 | 76,000 | 19 | 102 |
+
+The third ZGC run was not collected.
+
+ZGC is chosen for the tail. **It failed in small heaps.** While loading data several times its memory, a 1600m node spent
+40% of its CPU collecting, stalled on allocation until it lost its leaderships, and one exited with OutOfMemoryError.
+Heaps below 4 GB therefore keep G1.
+
+## Scheduling
+
+Spikes remained every two seconds. Sampling `schedstat` showed the event loops runnable but waiting for a quarter to a half
+of the time, while write-behind, checkpoint and compaction threads ran. Write latency in ms, p50 / p99, at 85,000
+operations/s, one 16 s run per cell, in this order:
+
+| Setting | G1 | Gen. Shenandoah | Shenandoah | ZGC | ZGC |
+| --- | --- | --- | --- | --- | --- |
+| None | 14.7 / 141 | 14.1 / 74 | 50.9 / 252 | 6.5 / 135 | 5.5 / 31 |
+| Loops pinned | 11.7 / 93 | 8.3 / 72 | 21.1 / 127 | 4.9 / 56 | 5.9 / 52 |
+| Short slices for loops and fsync threads | 8.1 / 46 | 11.7 / 77 | 13.1 / 80 | 6.1 / 82 | 6.4 / 60 |
+| Short slices, background threads at niceness 10 | 16.1 / 76 | 9.6 / 52 | 16.4 / 89 | 8.5 / 58 | 5.9 / 45 |
+| All three | 10.1 / 67 | 5.9 / 46 | 9.8 / 78 | 3.8 / 26 | 3.5 / 33 |
+| None again | 15.2 / 60 | 9.7 / 67 | 10.1 / 67 | 14.5 / 70 | 6.9 / 61 |
+
+The two "none" rows show how large the noise is, and no single change stands out of it. All three together gave a lower
+median than both "none" runs on every machine. Slices and niceness are on by default, and pinning is `--pin-cpus`. The
+compiler, the collector and the checkpoint writers got niceness 5 instead of 10, which was not measured separately. Even
+so, a saturated node was still compiling after 100 s.
+
+Writing shard state every 200 ms instead of every 2 s should flatten the remaining bursts. The one attempt to measure it
+was void, so it is not in the code.
+
+## Result against the baseline
+
+Alternating on one machine, each run 50 s after a restart. The newer build's data had taken more writes.
+
+| | Baseline | With these changes |
+| --- | --- | --- |
+| Reads/s within the limits | 15,400; 22,500; 25,700 | 37,500; 32,500; 17,500 |
+| Reads/s saturated | 76,300; 74,300; 85,200 | 77,500; 67,200; 58,100 |
+
+**This comparison shows no reliable gain, and a lower saturated rate.** The same machine had reached 124,000 with the newer
+build before any restart. We suspected the compiler's niceness, but one run with it at 0 gave 57,800. The cause is unknown.
+The baseline was not run on the steadier machine of [the manual's figures](../docs/performance.md).
+
+## CPU by stage
+
+One 10 s profile at 140,000 reads/s and 10,400 writes/s, which is 43 µs per read with everything counted. Samples are
+attributed to the innermost role. The roofline is 11.4 µs: 1.3 for the socket, 2.6 for the page, 7.5 for its share of a write.
+
+| Stage | Share | µs per read |
+| --- | ---: | ---: |
+| Page: finding the chunk and walking the spine | 7% | 3.1 |
+| Page: lookups | 11% | 4.7 |
+| Page: encoding | 12% | 5.0 |
+| Sockets, for clients and peers | 9% | 3.8 |
+| Protocol and gateway | 6% | 2.6 |
+| Shards, with their client | 11% | 4.8 |
+| Raft and the log | 4% | 1.8 |
+| Projectors | 4% | 1.6 |
+| Applying changes to views | 11% | 4.6 |
+| Compaction | 10% | 4.4 |
+| Compiler and collector | 5% | 2.2 |
+| Other | 10% | 4.4 |
+
+The largest gaps, none of them closed:
+
+1. **Pages take 12.8 µs against 2.6.** Dependent cache misses cost over 300 ns on these machines. Lookup rows are not
+   pre-encoded ([view-layout.md](view-layout.md)).
+2. **Compaction** wrote up to 260 MB/s. View checkpoints rewrite whole chunks into RocksDB, which rewrites them again.
+3. **Writes stop near 13,000/s** whether there are 4 or 13 reads for each, with 768 connections. The loop that holds the
+   shards, Raft and the projector was the busiest, at 80 to 89%.
