@@ -81,4 +81,4 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 - While a node takes shard replicas, its state alternates between `up` and `recovering` several times a second.
 - Under the full schedule, with drains and rebuilds running, the nine machines served 8,600 to 51,000 reads and 530 to 3,300 writes
   per second of the background load, by minute. Nearly all of the rest timed out in the client.
-- The nine-machine run was not repeated after the second fix of defect 5 (c4d9a1a).
+- The nine-machine run was not repeated after the second fix of defect 5 (c4d9a1a), nor was the 14-fault run of seed 3 that found it.

@@ -31,10 +31,10 @@ We took that as a throughput gain for ZGC, which was wrong: it was mostly the ma
 | G1 | 124,000 | 20 | 100 |
 | ZGC | 50,000 | 19 | 92 |
 | G1 | 76,000 | 19 | 102 |
+| ZGC | 64,000 | 30 | 385 |
 
-The third ZGC run was not collected.
-
-ZGC is chosen for the tail. **It failed in small heaps.** While loading data several times its memory, a 1600m node spent
+ZGC was chosen, before these runs, because G1's pauses alone exceed the limits. It gave the best tail here and also the
+worst, so the choice needs a steadier machine. **It failed in small heaps.** While loading data several times its memory, a 1600m node spent
 40% of its CPU collecting, stalled on allocation until it lost its leaderships, and one exited with OutOfMemoryError.
 Heaps below 4 GB therefore keep G1.
 
@@ -55,8 +55,11 @@ operations/s, one 16 s run per cell, in this order:
 
 The two "none" rows show how large the noise is, and no single change stands out of it. All three together gave a lower
 median than both "none" runs on every machine. Slices and niceness are on by default, and pinning is `--pin-cpus`. The
-compiler, the collector and the checkpoint writers got niceness 5 instead of 10, which was not measured separately. Even
-so, a saturated node was still compiling after 100 s.
+collector and the checkpoint writers got niceness 5 instead of 10, which was not measured separately.
+
+**Lowering the compiler's priority was a mistake.** A saturated node was still compiling after 100 s. On three machines, 50 s
+after a restart, niceness 0 served 57,800, 80,600 and 150,500 reads/s, against 52,500, 67,300 and 115,300 at niceness 5. It
+now keeps its priority. The figures below and in the manual were taken before that change.
 
 Writing shard state every 200 ms instead of every 2 s should flatten the remaining bursts. The one attempt to measure it
 was void, so it is not in the code.
@@ -71,7 +74,7 @@ Alternating on one machine, each run 50 s after a restart. The newer build's dat
 | Reads/s saturated | 76,300; 74,300; 85,200 | 77,500; 67,200; 58,100 |
 
 **This comparison shows no reliable gain, and a lower saturated rate.** The same machine had reached 124,000 with the newer
-build before any restart. We suspected the compiler's niceness, but one run with it at 0 gave 57,800. The cause is unknown.
+build before any restart. The compiler's niceness explains about 10% there; the cause of the rest is unknown.
 The baseline was not run on the steadier machine of [the manual's figures](../docs/performance.md).
 
 ## CPU by stage

@@ -36,7 +36,6 @@ public final class ThreadScheduling {
     private static final List<Policy> POLICIES = List.of(
             new Policy("blocking-", 0, 100),
             new Policy(LOOP_NAME_PREFIX, 0, 500),
-            new Policy("C2 Compiler", 5, 0),
             new Policy("ZWorker", 5, 0),
             new Policy("background-", 5, 0),
             new Policy("rocksdb:", 10, 0));
