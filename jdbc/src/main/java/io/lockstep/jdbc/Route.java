@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
+import io.lockstep.jdbc.balancing.HotKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

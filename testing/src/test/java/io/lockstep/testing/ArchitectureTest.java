@@ -28,7 +28,7 @@ class ArchitectureTest {
             List.of("protocol", "pgwire"),
             List.of("sql"),
             List.of("storage", "replication"),
-            List.of("runtime", "client"));
+            List.of("runtime", "client", "jdbc"));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())

@@ -1,9 +1,22 @@
 package io.lockstep.bench.driver;
 
+import com.google.common.net.HostAndPort;
 import io.lockstep.client.DatabaseUrl;
 import java.nio.channels.Selector;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 
 /** What the connections of one client thread share. Other threads hand it work through {@code tasks}. */
-record ClientContext(DatabaseUrl url, Selector selector, Queue<Runnable> tasks, Consumer<String> violations) {}
+record ClientContext(DatabaseUrl url, Selector selector, Queue<Runnable> tasks, Consumer<String> violations) {
+    ClientContext withHost(HostAndPort host) {
+        var hostUrl = new DatabaseUrl(List.of(host), url.user(), url.password(), url.database(), url.parameters());
+        return new ClientContext(hostUrl, selector, tasks, violations);
+    }
+
+    void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+}

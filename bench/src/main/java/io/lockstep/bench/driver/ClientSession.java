@@ -28,11 +28,33 @@ final class ClientSession implements ResponseListener {
     private boolean hasUnsentBytes;
     private boolean isRollingBack;
 
-    ClientSession(ClientContext context, int hostIndex) throws IOException {
+    private volatile boolean isClosed;
+
+    private ClientSession(ClientContext context, int hostIndex) {
         this.context = context;
         this.hostIndex = hostIndex;
         this.checker = new SessionChecker(context.violations());
-        attach(openConnection());
+    }
+
+    static ClientSession connect(ClientContext context, int hostIndex) throws IOException {
+        var session = new ClientSession(context, hostIndex);
+        session.attach(session.openConnection());
+        return session;
+    }
+
+    static ClientSession connectInBackground(ClientContext context, int hostIndex) {
+        var session = new ClientSession(context, hostIndex);
+        Thread.startVirtualThread(session::reconnect);
+        return session;
+    }
+
+    boolean isIdle() {
+        return inFlight.isEmpty();
+    }
+
+    void close() {
+        isClosed = true;
+        disconnect();
     }
 
     int hostIndex() {
@@ -101,19 +123,23 @@ final class ClientSession implements ResponseListener {
     }
 
     private void onFailure(IOException cause) {
+        disconnect();
+        while (!inFlight.isEmpty()) {
+            inFlight.remove().finish(SessionPool.CONNECTION_FAILURE + " " + cause.getMessage(), null, hostIndex);
+        }
+        Thread.startVirtualThread(this::reconnect);
+    }
+
+    private void disconnect() {
         try (var _ = connection) {
             connection = null;
-            while (!inFlight.isEmpty()) {
-                inFlight.remove().finish(SessionPool.CONNECTION_FAILURE + " " + cause.getMessage(), null, hostIndex);
-            }
-            Thread.startVirtualThread(this::reconnect);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private void reconnect() {
-        while (context.selector().isOpen()) {
+        while (!isClosed && context.selector().isOpen()) {
             try {
                 PipelinedConnection opened = openConnection();
                 context.tasks().add(() -> attach(opened));
@@ -138,5 +164,8 @@ final class ClientSession implements ResponseListener {
         checker = new SessionChecker(context.violations());
         error = null;
         isRollingBack = false;
+        if (isClosed) {
+            disconnect();
+        }
     }
 }

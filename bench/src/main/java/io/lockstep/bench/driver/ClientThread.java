@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.net.HostAndPort;
 import io.lockstep.bench.data.Scale;
 import io.lockstep.bench.driver.Request.Outcome;
 import io.lockstep.bench.report.Measure;
@@ -25,6 +26,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,29 +58,33 @@ final class ClientThread implements Closeable {
     private long nextReadBatchNanos = System.nanoTime();
     private long pendingCount;
 
-    ClientThread(DatabaseUrl url, @Nullable Routes routes, Scale scale, RunOptions options, int clientIndex)
+    ClientThread(DatabaseUrl url, @Nullable RouteTracker tracker, Scale scale, RunOptions options, int clientIndex)
             throws IOException {
         this.options = options;
         this.random = new SplittableRandom(options.seed * OperationMix.MAX_CLIENT_COUNT + clientIndex);
         this.mix = new OperationMix(scale, random, clientIndex);
         this.context = new ClientContext(
-                routes == null ? url : routes.url(),
-                Selector.open(),
-                new ConcurrentLinkedQueue<>(),
-                violation -> recording.recordViolation(violation));
+                url, Selector.open(), new ConcurrentLinkedQueue<>(), violation -> recording.recordViolation(violation));
         int readerCount = Math.ceilDiv(options.readConnectionCount, options.threadCount);
         int writerCount = Math.ceilDiv(options.writeConnectionCount, options.threadCount);
-        this.readers = routes != null
-                ? new RoutedPool(context, routes.viewHosts(), clientIndex, readerCount, options.depth)
-                : new SessionPool(context, clientIndex * readerCount, readerCount, options.depth);
-        this.writers = routes != null
-                ? new RoutedPool(context, routes.shardHosts(), clientIndex, writerCount, 1)
-                : new SessionPool(context, clientIndex * writerCount, writerCount, 1);
-        this.routedTokenReaders =
-                routes != null ? new RoutedPool(context, routes.viewHosts(), clientIndex, 1, TOKEN_READ_DEPTH) : null;
-        int tokenReaderCount = routes != null ? 0 : Math.min(url.hosts().size(), MAX_TOKEN_CONNECTIONS);
-        for (int i = 0; i < tokenReaderCount; i++) {
-            tokenReaders.add(new SessionPool(context, clientIndex * tokenReaderCount + i, 1, TOKEN_READ_DEPTH));
+        if (tracker != null) {
+            Supplier<List<List<HostAndPort>>> viewHosts =
+                    () -> tracker.getRoutes().viewHosts();
+            this.readers = new HotKeyPool(
+                    viewHosts,
+                    new RoutedPool(context, viewHosts, clientIndex, readerCount, options.depth),
+                    new RoutedPool(
+                            context, () -> tracker.getRoutes().hotKeyHosts(), clientIndex, readerCount, options.depth));
+            this.writers = new RoutedPool(context, () -> tracker.getRoutes().shardHosts(), clientIndex, writerCount, 1);
+            this.routedTokenReaders = new RoutedPool(context, viewHosts, clientIndex, 1, TOKEN_READ_DEPTH);
+        } else {
+            this.readers = new SessionPool(context, clientIndex * readerCount, readerCount, options.depth);
+            this.writers = new SessionPool(context, clientIndex * writerCount, writerCount, 1);
+            this.routedTokenReaders = null;
+            int tokenReaderCount = Math.min(url.hosts().size(), MAX_TOKEN_CONNECTIONS);
+            for (int i = 0; i < tokenReaderCount; i++) {
+                tokenReaders.add(new SessionPool(context, clientIndex * tokenReaderCount + i, 1, TOKEN_READ_DEPTH));
+            }
         }
         this.repricesBestSeller = clientIndex == 0 && Double.isFinite(options.readsPerWrite);
     }
@@ -94,10 +100,10 @@ final class ClientThread implements Closeable {
             if (rate == 0) {
                 saturate(now);
             }
-            for (;
-                    rate > 0 && nextArrivalNanos <= now;
-                    nextArrivalNanos += (long) (random.nextExponential() * 1e9 / rate)) {
+            while (rate > 0 && nextArrivalNanos <= now) {
                 submitNext(nextArrivalNanos);
+                double currentRate = rate * options.getRateFactor(nextArrivalNanos - startNanos);
+                nextArrivalNanos += (long) (random.nextExponential() * 1e9 / currentRate);
             }
             if (repricesBestSeller && now >= nextRepricingNanos) {
                 nextRepricingNanos += REPRICING_INTERVAL_NANOS;
@@ -141,9 +147,7 @@ final class ClientThread implements Closeable {
     }
 
     private void exchange(long now) throws IOException {
-        while (!context.tasks().isEmpty()) {
-            context.tasks().remove().run();
-        }
+        context.runTasks();
         if (now >= nextPollNanos) {
             nextPollNanos = now + POLL_INTERVAL_NANOS;
             polls.forEach(readers::submit);

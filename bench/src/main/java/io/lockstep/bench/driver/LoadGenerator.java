@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The client threads of one process. */
 public final class LoadGenerator implements Closeable {
@@ -30,6 +31,7 @@ public final class LoadGenerator implements Closeable {
     private static final int SATURATION_SECONDS = 10;
 
     private final RunOptions options;
+    private final @Nullable RouteTracker routes;
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("client-", 0).daemon().factory());
     private final List<ClientThread> clients = new ArrayList<>();
@@ -38,7 +40,7 @@ public final class LoadGenerator implements Closeable {
             throws InterruptedException, ExecutionException, SQLException {
         options.validate();
         this.options = options;
-        Routes routes = options.routesRequests ? Routes.fetch(url) : null;
+        this.routes = options.routesRequests ? new RouteTracker(url, options.processIndex) : null;
         int firstIndex = options.processIndex * options.threadCount;
         for (Future<ClientThread> client : IntStream.range(firstIndex, firstIndex + options.threadCount)
                 .mapToObj(index -> executor.submit(() -> new ClientThread(url, routes, scale, options, index)))
@@ -75,6 +77,9 @@ public final class LoadGenerator implements Closeable {
     @Override
     public void close() throws IOException {
         executor.shutdownNow();
+        if (routes != null) {
+            routes.close();
+        }
         for (ClientThread client : clients) {
             client.close();
         }

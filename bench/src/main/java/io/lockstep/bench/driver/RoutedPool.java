@@ -1,67 +1,148 @@
 package io.lockstep.bench.driver;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
+import io.lockstep.jdbc.balancing.NodeLatency;
 import io.lockstep.storage.KeyCodec;
-import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** Sends each request to a node that owns its key, as the routing JDBC driver does. */
+/** Sends each request to a responsive node that owns its key, as the routing JDBC driver does. */
 final class RoutedPool implements RequestPool {
-    private final List<SessionPool> poolsByPartition = new ArrayList<>();
-    private final Set<SessionPool> poolsWithBacklog = new LinkedHashSet<>();
-    private int nextFallbackIndex;
+    private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
-    /** Connects to one owner of each partition; {@code clientIndex} spreads the clients over the owners. */
+    private record Partition(Queue<Request> backlog, List<HostPool> candidates) {}
+
+    private final ClientContext context;
+    private final Supplier<List<List<HostAndPort>>> placementSource;
+    private final int clientIndex;
+    private final int connectionCount;
+    private final int depth;
+    private final Map<HostAndPort, HostPool> poolsByHost = new LinkedHashMap<>();
+
+    /** Pools of former owners. They stay open until their requests have ended. */
+    private final List<HostPool> retiredPools = new ArrayList<>();
+
+    private List<List<HostAndPort>> placement = List.of();
+    private List<Partition> partitions = List.of();
+    private int rotation;
+
+    /** @param placementSource supplies the owners of each partition, as the same object until they change */
     RoutedPool(
             ClientContext context,
-            List<List<Integer>> hostIndexesByPartition,
+            Supplier<List<List<HostAndPort>>> placementSource,
             int clientIndex,
             int connectionCount,
-            int depth)
-            throws IOException {
-        List<Integer> hostIndexes =
-                Lists.transform(hostIndexesByPartition, owners -> owners.get(clientIndex % owners.size()));
-        Set<Integer> distinctIndexes = new LinkedHashSet<>(hostIndexes);
-        int connectionsPerHost = Math.ceilDiv(connectionCount, distinctIndexes.size());
-        Map<Integer, SessionPool> poolsByHost = new HashMap<>();
-        for (int hostIndex : distinctIndexes) {
-            poolsByHost.put(
-                    hostIndex, new SessionPool(context, Collections.nCopies(connectionsPerHost, hostIndex), depth));
-        }
-        hostIndexes.forEach(hostIndex -> poolsByPartition.add(poolsByHost.get(hostIndex)));
+            int depth) {
+        this.context = context;
+        this.placementSource = placementSource;
+        this.clientIndex = clientIndex;
+        this.connectionCount = connectionCount;
+        this.depth = depth;
+        followPlacement();
+        awaitConnections();
     }
 
     @Override
     public void submit(Request request) {
-        SessionPool pool = poolsByPartition.get(
-                KeyCodec.partitionOfValue(request.operation().routingKey(), poolsByPartition.size()));
-        // Any node can forward a request whose owner is down.
-        for (int i = 0; i < poolsByPartition.size() && !pool.isConnected(); i++) {
-            nextFallbackIndex = (nextFallbackIndex + 1) % poolsByPartition.size();
-            pool = poolsByPartition.get(nextFallbackIndex);
-        }
-        pool.submit(request);
-        poolsWithBacklog.add(pool);
+        int index = KeyCodec.partitionOfValue(request.operation().routingKey(), partitions.size());
+        partitions.get(index).backlog().add(request);
     }
 
     @Override
     public void dispatch(long nowNanos) {
-        for (SessionPool pool : List.copyOf(poolsWithBacklog)) {
-            pool.dispatch(nowNanos);
-            if (!pool.hasBacklog()) {
-                poolsWithBacklog.remove(pool);
+        followPlacement();
+        retiredPools.removeIf(pool -> pool.sessions.closeIfIdle());
+        for (Partition partition : partitions) {
+            SessionPool.failExpiredRequests(partition.backlog(), nowNanos);
+            if (!partition.backlog().isEmpty()) {
+                sendBacklog(partition, nowNanos);
             }
         }
     }
 
     @Override
     public boolean hasBacklog() {
-        return !poolsWithBacklog.isEmpty();
+        return Iterables.any(partitions, partition -> !partition.backlog().isEmpty());
+    }
+
+    /** The whole backlog goes to one node, so that it shares a packet. */
+    private void sendBacklog(Partition partition, long nowNanos) {
+        Collections.rotate(partition.candidates(), 1);
+        List<HostPool> pools = listConnected(partition.candidates());
+        if (pools.isEmpty()) {
+            // Any node can forward a request whose owners are down.
+            pools = listConnected(poolsByHost.values());
+            Collections.rotate(pools, rotation++);
+        }
+        if (!pools.isEmpty()) {
+            NodeLatency.chooseResponsive(pools, pool -> pool.latency.estimateNanos(nowNanos))
+                    .sendRequests(partition.backlog(), nowNanos);
+        }
+    }
+
+    private static List<HostPool> listConnected(Collection<HostPool> pools) {
+        List<HostPool> connected = new ArrayList<>(pools);
+        connected.removeIf(pool -> !pool.sessions.isConnected());
+        return connected;
+    }
+
+    private void followPlacement() {
+        List<List<HostAndPort>> previous = placement;
+        placement = placementSource.get();
+        if (placement.equals(previous)) {
+            return;
+        }
+        List<List<HostAndPort>> candidates =
+                placement.stream().map(this::selectCandidates).toList();
+        Set<HostAndPort> hosts = ImmutableSet.copyOf(Iterables.concat(candidates));
+        Map<HostAndPort, HostPool> unused = Maps.filterKeys(poolsByHost, host -> !hosts.contains(host));
+        retiredPools.addAll(unused.values());
+        unused.clear();
+        for (HostAndPort host : hosts) {
+            poolsByHost.computeIfAbsent(
+                    host, _ -> new HostPool(context, host, Math.ceilDiv(connectionCount, hosts.size()), depth));
+        }
+        List<Partition> replaced = partitions;
+        partitions = candidates.stream()
+                .map(owners -> new Partition(
+                        new ArrayDeque<>(),
+                        new ArrayList<>(Lists.transform(owners, host -> requireNonNull(poolsByHost.get(host))))))
+                .toList();
+        replaced.forEach(partition -> partition.backlog().forEach(this::submit));
+    }
+
+    /** Consecutive clients take consecutive ranges of {@code owners}, so that all owners have equally many clients. */
+    private List<HostAndPort> selectCandidates(List<HostAndPort> owners) {
+        int count = Math.min(owners.size(), NodeLatency.MAX_CANDIDATE_COUNT);
+        return IntStream.range(clientIndex * count, (clientIndex + 1) * count)
+                .mapToObj(index -> owners.get(index % owners.size()))
+                .toList();
+    }
+
+    private void awaitConnections() {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < CONNECT_TIMEOUT_NANOS
+                && !Iterables.all(poolsByHost.values(), pool -> pool.sessions.isFullyConnected())) {
+            LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+            context.runTasks();
+        }
     }
 }

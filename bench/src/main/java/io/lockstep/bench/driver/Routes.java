@@ -2,57 +2,68 @@ package io.lockstep.bench.driver;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
-import io.lockstep.client.DatabaseUrl;
+import io.lockstep.bench.data.Scale;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
- * The placement at the start of a run.
+ * The live owners of the keys. A list is empty while a partition has no live replica, or a shard no leader.
  *
- * @param url names every node
- * @param viewHosts the indexes in {@code url} of the replicas of each view partition
- * @param shardHosts the index in {@code url} of the leader of each shard
+ * @param viewHosts the replicas of each view partition
+ * @param shardHosts the leader of each shard
+ * @param hotKeyHosts all view replicas, as one partition
  */
-record Routes(DatabaseUrl url, List<List<Integer>> viewHosts, List<List<Integer>> shardHosts) {
-    private static final String NODE_QUERY = "SELECT node_id, sql_address FROM lockstep.nodes ORDER BY 1";
-    private static final String SHARD_QUERY = "SELECT shard_id, leader_node_id FROM lockstep.shards ORDER BY 1";
-    private static final String VIEW_QUERY =
-            "SELECT DISTINCT partition_id, node_id FROM lockstep.view_positions WHERE view_name = 'product_page' AND shard_id = 0 ORDER BY 1, 2";
+record Routes(
+        List<List<HostAndPort>> viewHosts, List<List<HostAndPort>> shardHosts, List<List<HostAndPort>> hotKeyHosts) {
+    private static final String NODE_QUERY = "SELECT node_id, sql_address FROM lockstep.nodes WHERE state = 'up'";
+    private static final String SHARD_QUERY = "SELECT leader_node_id FROM lockstep.shards ORDER BY shard_id";
+    private static final String PAGE_QUERY = "SELECT * FROM product_page WHERE product_id = ?";
 
-    static Routes fetch(DatabaseUrl url) throws SQLException {
-        try (Connection connection = url.connect();
-                Statement statement = connection.createStatement()) {
-            List<Integer> nodeIds = new ArrayList<>();
-            List<HostAndPort> hosts = new ArrayList<>();
+    static Routes fetch(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                PreparedStatement page = connection.prepareStatement(PAGE_QUERY)) {
+            Map<String, HostAndPort> hostsByNodeId = new HashMap<>();
             for (ResultSet rows = statement.executeQuery(NODE_QUERY); rows.next(); ) {
-                nodeIds.add(rows.getInt(1));
-                hosts.add(HostAndPort.fromString(rows.getString(2)));
+                hostsByNodeId.put(rows.getString(1), HostAndPort.fromString(rows.getString(2)));
             }
+            List<String> leaderIds = new ArrayList<>();
+            for (ResultSet rows = statement.executeQuery(SHARD_QUERY); rows.next(); ) {
+                leaderIds.add(Strings.nullToEmpty(rows.getString(1)));
+            }
+            page.setLong(1, Scale.BEST_SELLER_ID);
+            page.execute();
+            ResultSet route = statement.executeQuery("SHOW lockstep.route");
+            checkState(route.next(), "SHOW lockstep.route returned no row");
+            String replicaIds = Splitter.on(' ').splitToList(route.getString(1)).getLast();
+            List<List<HostAndPort>> viewHosts = resolveHosts(Splitter.on(';').splitToList(replicaIds), hostsByNodeId);
             return new Routes(
-                    new DatabaseUrl(hosts, url.user(), url.password(), url.database(), url.parameters()),
-                    groupHosts(statement.executeQuery(VIEW_QUERY), nodeIds),
-                    groupHosts(statement.executeQuery(SHARD_QUERY), nodeIds));
+                    viewHosts,
+                    resolveHosts(leaderIds, hostsByNodeId),
+                    List.of(ImmutableSet.copyOf(Iterables.concat(viewHosts)).asList()));
         }
     }
 
-    private static List<List<Integer>> groupHosts(ResultSet rows, List<Integer> nodeIds) throws SQLException {
-        List<List<Integer>> hostIndexes = new ArrayList<>();
-        while (rows.next()) {
-            int partition = rows.getInt(1);
-            int hostIndex = nodeIds.indexOf(rows.getInt(2));
-            checkState(
-                    !rows.wasNull() && hostIndex >= 0 && partition <= hostIndexes.size(),
-                    "--route needs a live owner of every shard and view partition");
-            if (partition == hostIndexes.size()) {
-                hostIndexes.add(new ArrayList<>());
-            }
-            hostIndexes.get(partition).add(hostIndex);
-        }
-        return hostIndexes;
+    private static List<List<HostAndPort>> resolveHosts(
+            List<String> nodeIdLists, Map<String, HostAndPort> hostsByNodeId) {
+        return nodeIdLists.stream()
+                .map(nodeIds -> Splitter.on(',')
+                        .splitToStream(nodeIds)
+                        .map(hostsByNodeId::get)
+                        .filter(Objects::nonNull)
+                        .toList())
+                .toList();
     }
 }

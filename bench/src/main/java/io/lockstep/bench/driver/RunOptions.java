@@ -1,7 +1,9 @@
 package io.lockstep.bench.driver;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.lockstep.bench.report.Measure;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,14 @@ public final class RunOptions {
             paramLabel = "N",
             description = "Operations per second, in an open loop; 0 saturates the server in a closed loop.")
     double rate;
+
+    @Option(
+            names = "--rate-steps",
+            paramLabel = "FACTOR",
+            split = ",",
+            description =
+                    "Divide the measured time into equal steps, at these multiples of --rate. The warm-up uses the first.")
+    double[] rateFactors = {1};
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured time.")
     int durationSeconds = 60;
@@ -98,7 +108,14 @@ public final class RunOptions {
         return picocli.CommandLine.populateCommand(new RunOptions(), arguments);
     }
 
+    /** Returns the multiple of the rate that applies {@code offsetNanos} after the warm-up. */
+    double getRateFactor(long offsetNanos) {
+        long stepIndex = offsetNanos * rateFactors.length / SECONDS.toNanos(durationSeconds);
+        return rateFactors[Math.clamp(stepIndex, 0, rateFactors.length - 1)];
+    }
+
     void validate() {
+        checkArgument(Doubles.min(rateFactors) > 0, "--rate-steps must be positive");
         checkArgument(
                 rate >= 0 && readsPerWrite >= 0 && warmupSeconds >= 0 && processIndex >= 0,
                 "--rate, --reads-per-write, --warmup and --process-index must not be negative");

@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 
 /** Queues requests for a set of connections, and fills one connection to its depth before it uses the next. */
 final class SessionPool implements RequestPool {
@@ -22,21 +22,35 @@ final class SessionPool implements RequestPool {
     private int nextIndex;
 
     SessionPool(ClientContext context, int firstHostIndex, int connectionCount, int depth) throws IOException {
-        this(
-                context,
-                IntStream.range(0, connectionCount)
-                        .mapToObj(i ->
-                                (firstHostIndex + i) % context.url().hosts().size())
-                        .toList(),
-                depth);
+        this(List.of(), depth);
+        for (int i = 0; i < connectionCount; i++) {
+            sessions.add(ClientSession.connect(
+                    context, (firstHostIndex + i) % context.url().hosts().size()));
+        }
     }
 
-    /** Opens one connection for each element of {@code hostIndexes}. */
-    SessionPool(ClientContext context, List<Integer> hostIndexes, int depth) throws IOException {
+    SessionPool(List<ClientSession> sessions, int depth) {
+        this.sessions.addAll(sessions);
         this.depth = depth;
-        for (int hostIndex : hostIndexes) {
-            sessions.add(new ClientSession(context, hostIndex));
+    }
+
+    static void failExpiredRequests(Queue<Request> requests, long nowNanos) {
+        while (!requests.isEmpty() && nowNanos - requests.element().scheduledNanos() > TIMEOUT_NANOS) {
+            requests.remove().finish(TIMEOUT, null, 0);
         }
+    }
+
+    /** Closes the connections and returns true, unless a request is in flight. */
+    boolean closeIfIdle() {
+        boolean isIdle = Iterables.all(sessions, ClientSession::isIdle);
+        if (isIdle) {
+            sessions.forEach(ClientSession::close);
+        }
+        return isIdle;
+    }
+
+    boolean isFullyConnected() {
+        return Iterables.all(sessions, ClientSession::isConnected);
     }
 
     boolean isConnected() {
@@ -59,14 +73,17 @@ final class SessionPool implements RequestPool {
 
     @Override
     public void dispatch(long nowNanos) {
-        while (hasBacklog() && nowNanos - backlog.element().scheduledNanos() > TIMEOUT_NANOS) {
-            backlog.remove().finish(TIMEOUT, null, 0);
-        }
-        for (int visited = 0; visited < sessions.size() && hasBacklog(); visited++) {
+        failExpiredRequests(backlog, nowNanos);
+        sendRequests(backlog, UnaryOperator.identity());
+    }
+
+    /** Removes as many {@code requests} as the connections have capacity for, and sends each through {@code decorator}. */
+    void sendRequests(Queue<Request> requests, UnaryOperator<Request> decorator) {
+        for (int visited = 0; visited < sessions.size() && !requests.isEmpty(); visited++) {
             ClientSession session = sessions.get(nextIndex);
             nextIndex = (nextIndex + 1) % sessions.size();
-            while (hasBacklog() && session.hasCapacity(depth)) {
-                session.send(backlog.remove());
+            while (!requests.isEmpty() && session.hasCapacity(depth)) {
+                session.send(decorator.apply(requests.remove()));
             }
             session.flush();
         }

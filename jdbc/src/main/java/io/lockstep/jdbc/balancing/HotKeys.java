@@ -1,4 +1,4 @@
-package io.lockstep.jdbc;
+package io.lockstep.jdbc.balancing;
 
 import com.google.common.hash.Hashing;
 import java.util.Objects;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Detects view keys that take a large share of a statement's reads. Their reads are not routed, because every gateway
  * can serve such a key from a shared result, whereas its owners alone would be overloaded. Thread-safe and approximate.
  */
-final class HotKeys {
+public final class HotKeys {
     private static final int COUNTER_COUNT = 256;
     private static final int WINDOW_READS = 512;
     /** Counts are halved after each window, so this is between 3% and 6% of the reads. */
@@ -20,7 +20,7 @@ final class HotKeys {
     private final AtomicInteger readCount = new AtomicInteger();
 
     /** Counts a read of {@code key} and returns whether the key is hot. */
-    boolean recordRead(@Nullable Object key) {
+    public boolean recordRead(@Nullable Object key) {
         if (readCount.incrementAndGet() % WINDOW_READS == 0) {
             for (int i = 0; i < COUNTER_COUNT; i++) {
                 counts.lazySet(i, counts.get(i) / 2);

@@ -1,0 +1,58 @@
+package io.lockstep.jdbc.balancing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.primitives.Doubles;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** Estimates how long one node takes to answer a read. Thread-safe. See journal/replica-choice.md. */
+public final class NodeLatency {
+    /** A client chooses among this many replicas of a partition, which bounds its sockets in a large cluster. */
+    public static final int MAX_CANDIDATE_COUNT = 3;
+
+    private static final int SMOOTHING_SAMPLE_COUNT = 8;
+
+    /** An avoided node yields no samples, so its estimate decays until it is tried again. */
+    private static final double DECAY_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final int TOLERANCE_FACTOR = 2;
+    private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(2);
+
+    private double averageNanos;
+    private long progressNanos;
+    private int inFlightCount;
+
+    /** Returns the first of {@code candidates} that is not much slower than the fastest. */
+    public static <T> T chooseResponsive(List<T> candidates, ToDoubleFunction<T> estimator) {
+        double[] estimates = candidates.stream().mapToDouble(estimator).toArray();
+        double limitNanos = TOLERANCE_FACTOR * Doubles.min(estimates) + TOLERANCE_NANOS;
+        int index = 0;
+        while (estimates[index] > limitNanos) {
+            index++;
+        }
+        return candidates.get(index);
+    }
+
+    public synchronized void recordStart(long nowNanos) {
+        if (inFlightCount == 0) {
+            averageNanos = estimateNanos(nowNanos);
+            progressNanos = nowNanos;
+        }
+        inFlightCount++;
+    }
+
+    public synchronized void recordEnd(long startNanos, long nowNanos) {
+        inFlightCount--;
+        progressNanos = nowNanos;
+        averageNanos += (nowNanos - startNanos - averageNanos) / SMOOTHING_SAMPLE_COUNT;
+    }
+
+    /** A node with reads in flight is at least as slow as the time since its last response, which exposes a pause. */
+    public synchronized double estimateNanos(long nowNanos) {
+        long elapsedNanos = Math.max(0, nowNanos - progressNanos);
+        return inFlightCount > 0
+                ? Math.max(averageNanos, (double) elapsedNanos)
+                : averageNanos * Math.exp(-elapsedNanos / DECAY_NANOS);
+    }
+}
