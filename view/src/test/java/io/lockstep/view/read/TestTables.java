@@ -25,13 +25,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Tables with a writer's operations and an in-memory block store, without an event loop. */
 final class TestTables {
-    final Arena arena = new Arena(4 << 20);
-    final EpochReclaimer reclaimer = new EpochReclaimer(arena);
+    final Arena arena;
+    final EpochReclaimer reclaimer;
     final IndexTables tables;
     private final Map<Long, byte[]> storedBlocks = new ConcurrentHashMap<>();
     private long nextDiskId = 1;
 
     TestTables(IndexLayout layout) {
+        this(layout, new EpochReclaimer(new Arena(4 << 20)));
+    }
+
+    TestTables(IndexLayout layout, EpochReclaimer reclaimer) {
+        this.reclaimer = reclaimer;
+        arena = reclaimer.getArena();
         tables = new IndexTables(
                 layout, reclaimer, storedBlocks::get, IndexTables.createEmptyManifests(layout), ViewModel.START_CUT);
     }

@@ -3,296 +3,161 @@ package io.lockstep.view.read;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.math.Quantiles;
 import io.lockstep.protocol.layout.IndexLayout;
-import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.RowCodec;
 import io.lockstep.view.ViewModel;
+import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.IndexTables;
-import java.lang.management.ManagementFactory;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Measures the tables and the page scanner alone, on one thread, with the layouts and key distributions of the
- * Nestmarket views. The argument is the customer count. docs/view-storage.md has the command.
+ * Measures the tables and the page scanner alone, on one thread that alternates between applying a cut and reading, in
+ * the proportions of one of three nodes under {@code lockstep bench}. An old cut stays pinned, as it does during an
+ * audit. The arguments are the customer count and the round count. docs/view-storage.md has the command.
  */
 final class ViewStorageBenchmark {
-    private static final SqlType INT = SqlType.BIGINT;
-    private static final int ORDERS_PER_CUSTOMER = 50;
-    private static final int CHECKOUTS_PER_CUT = 50;
-    /** One second at 50,000 checkouts a second. */
-    private static final int HISTORY_CUTS = 1000;
+    private static final int CUSTOMERS_PER_LOAD_CUT = 250;
+    private static final int CUTS_PER_ROUND = 1000;
+    private static final int WRITES_PER_CUT = 36;
+    private static final int READS_PER_CUT = 160;
+    private static final int HISTORY_CUTS = 500;
+    private static final int CUTS_PER_TICK = 50;
 
-    private static final int REQUEST_COUNT = 40_000;
-    private static final int ROUND_COUNT = 15;
+    /** {@code countPerCut} reads of at most 20 rows. */
+    private record PageType(String name, IndexTables tables, ReadProgram program, LongSupplier keys, int countPerCut) {}
 
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final int customerCount;
-    private final int productCount;
-    private final int sellerCount;
-    private final long[] customerOrderCounts;
-    private final long[] unitsSold;
-    private final long[] sellerOrderCounts;
-    private final Index history = new Index(
-            List.of(INT, INT, SqlType.TIMESTAMPTZ, SqlType.TEXT, SqlType.INTEGER, INT, INT),
-            createLookup(0, INT),
-            createLookup(6, SqlType.TEXT, INT, INT),
-            createLookup(6, SqlType.NUMERIC));
-    private final Index dashboard = new Index(
-            List.of(INT, INT, INT, SqlType.TIMESTAMPTZ, SqlType.TEXT, SqlType.INTEGER, INT, INT),
-            createLookup(0, INT, SqlType.NUMERIC),
-            createLookup(7, SqlType.TEXT, INT, INT),
-            createLookup(7, SqlType.NUMERIC));
-    private final Index productPage = new Index(
-            List.of(INT, INT, SqlType.TEXT, INT, INT),
-            createLookup(0, INT),
-            createLookup(1, SqlType.TEXT),
-            createLookup(0, INT, SqlType.NUMERIC));
-    private final Index productSales = new Index(List.of(INT, INT));
-    private final Index sellerTotals = new Index(List.of(INT, INT, SqlType.NUMERIC));
+    private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(32 << 20));
+    private final GuardedReader reader = new GuardedReader(reclaimer, null);
+    private final ByteWriter output = new ByteWriter();
+    private final Map<String, Double> roundMicros = new LinkedHashMap<>();
+    private final MarketplaceViews views;
     private long cut = ViewModel.START_CUT;
-    private long orderId;
+    private long pinnedCut;
 
     private ViewStorageBenchmark(int customerCount) {
-        this.customerCount = customerCount;
-        productCount = customerCount * 3 / 4;
-        sellerCount = productCount / 10;
-        customerOrderCounts = new long[customerCount + 1];
-        unitsSold = new long[productCount + 1];
-        sellerOrderCounts = new long[sellerCount + 1];
+        views = new MarketplaceViews(customerCount, reclaimer);
     }
 
     static void main(String[] arguments) {
-        new ViewStorageBenchmark(Integer.parseInt(arguments[0])).run();
+        int customerCount = Integer.parseInt(arguments[0]);
+        var benchmark = new ViewStorageBenchmark(customerCount);
+        benchmark.loadOrders(customerCount);
+        benchmark.runRounds(Integer.parseInt(arguments[1]), false);
+        benchmark.runRounds(Integer.parseInt(arguments[1]), true);
     }
 
-    private void run() {
-        addProducts();
-        applyCheckouts(customerCount * ORDERS_PER_CUSTOMER);
-        for (Index index : List.of(history, dashboard)) {
+    private void loadOrders(int customerCount) {
+        double orderCount = 0;
+        for (long rank = 1; rank <= customerCount; rank++) {
+            orderCount += views.loadCustomer(rank * 2_654_435_761L % customerCount + 1);
+            if (rank % CUSTOMERS_PER_LOAD_CUT == 0) {
+                applyCut(1);
+            }
+        }
+        for (BenchmarkIndex index : List.of(views.history, views.dashboard)) {
+            IndexTables tables = index.replica.tables;
             System.out.printf(
-                    "bytes per order: spine %.1f, with lookups %.1f, with free regions %.1f%n",
-                    index.replica.tables.getSpine().getBlocks().getResidentBytes() / (double) orderId,
-                    index.replica.arena.getAllocatedBytes() / (double) orderId,
-                    index.replica.arena.getReservedBytes() / (double) orderId);
+                    "%s, per order: load %.2f us, spine %.1f bytes, with lookups %.1f bytes, %.3f blocks%n",
+                    index.name,
+                    requireNonNull(roundMicros.get("write: " + index.name)) / orderCount,
+                    tables.getSpine().getBlocks().getResidentBytes() / orderCount,
+                    tables.sumOverBlockTables(BlockTable::getResidentBytes) / orderCount,
+                    tables.sumOverBlockTables(BlockTable::getIdLimit) / orderCount);
         }
+        printMemory();
+        pinnedCut = cut - 1;
+    }
+
+    private void runRounds(int roundCount, boolean isBinary) {
+        List<PageType> pages = List.of(
+                createPageType(views.productPage, isBinary, views::drawProduct, 50),
+                createPageType(views.history, isBinary, views::drawCustomer, 35),
+                createPageType(views.dashboard, isBinary, views::drawSeller, 15));
         Multimap<String, Double> micros = LinkedListMultimap.create();
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            micros.put("order history", timeReads(history, false, this::drawCustomer));
-            micros.put("order history, binary", timeReads(history, true, this::drawCustomer));
-            micros.put("seller dashboard", timeReads(dashboard, false, () -> getSeller(drawProduct())));
-            micros.put("product page", timeReads(productPage, false, this::drawProduct));
-            micros.put("checkout", applyCheckouts(REQUEST_COUNT));
+        for (int round = 0; round < roundCount; round++) {
+            roundMicros.clear();
+            for (int i = 0; i < CUTS_PER_ROUND; i++) {
+                IntStream.range(0, WRITES_PER_CUT).forEach(_ -> views.addWrite());
+                applyCut(WRITES_PER_CUT * CUTS_PER_ROUND);
+                pages.forEach(this::readPages);
+            }
+            roundMicros.forEach(micros::put);
         }
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            micros.put("change in a sorted run", timeSortedRun(round % 2 == 0 ? 1 : -1));
-        }
-        repriceInEveryCut(0);
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            micros.put("page repriced in every cut", timeReads(productPage, false, () -> 0));
-        }
+        System.out.println(isBinary ? "Binary results" : "Text results");
         micros.asMap()
                 .forEach((name, values) -> System.out.printf(
-                        "%s: median %.2f us (%.2f to %.2f)%n",
+                        "  %s: median %.2f us (%.2f to %.2f)%n",
                         name, Quantiles.median().compute(values), Collections.min(values), Collections.max(values)));
+        printMemory();
     }
 
-    private double timeSortedRun(int weight) {
-        LongStream.range(0, REQUEST_COUNT)
-                .forEach(
-                        id -> history.addRow(weight, -1L, 100_000 + id, 800_000_000_000_000L, "placed", 2L, 9999L, 1L));
-        long startNanos = readCpuNanos();
-        history.applyCut(cut++);
-        return (readCpuNanos() - startNanos) / 1e3 / REQUEST_COUNT;
-    }
-
-    private static long readCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    }
-
-    private void repriceInEveryCut(long product) {
-        for (long version = 1; version <= HISTORY_CUTS; version++) {
-            if (version > 1) {
-                productPage.addRow(
-                        -1, product, 1L, "Handmade ceramic storage basket", (version - 1) * 7919 % 20_000, version - 1);
-            }
-            productPage.addRow(1, product, 1L, "Handmade ceramic storage basket", version * 7919 % 20_000, version);
-            productPage.applyCut(cut++);
-        }
-    }
-
-    private void addProducts() {
-        for (long product = 1; product <= productCount; product++) {
-            String name = "Handmade ceramic storage basket " + product;
-            long price = random.nextLong(100, 20_000);
-            var score = BigDecimal.valueOf(random.nextLong(100, 501), 2);
-            for (Index index : List.of(history, dashboard)) {
-                index.putLookup(1, product, name, price, 1L);
-                index.putLookup(2, product, score);
-            }
-            productPage.addRow(1, product, getSeller(product), name, price, 1L);
-            productPage.putLookup(1, getSeller(product), "Seller " + getSeller(product));
-            productPage.putLookup(2, product, 7L, score);
-        }
-    }
-
-    /** Returns the microseconds spent applying one checkout to all views. */
-    private double applyCheckouts(int checkoutCount) {
-        long elapsedNanos = 0;
-        for (int i = 1; i <= checkoutCount; i++) {
-            addCheckout();
-            if (i % CHECKOUTS_PER_CUT == 0) {
-                long startNanos = readCpuNanos();
-                List.of(history, dashboard, productPage, productSales, sellerTotals)
-                        .forEach(index -> index.applyCut(cut));
-                elapsedNanos += readCpuNanos() - startNanos;
-                cut++;
-            }
-        }
-        return elapsedNanos / 1e3 / checkoutCount;
-    }
-
-    private void addCheckout() {
-        long customer = drawCustomer();
-        long product = drawProduct();
-        long seller = getSeller(product);
-        long paidCents = random.nextLong(100, 60_000);
-        long time = 800_000_000_000_000L + ++orderId * 1_234_567;
-        history.addOrder(customer, orderId, time, "placed", 2L, paidCents, product);
-        history.putLookup(0, customer, ++customerOrderCounts[(int) customer]);
-        long orderCount = ++sellerOrderCounts[(int) seller];
-        dashboard.addOrder(seller, orderId, customer, time, "placed", 2L, paidCents, product);
-        dashboard.putLookup(0, seller, orderCount, BigDecimal.valueOf(orderCount * 9999));
-        if (orderCount > 1) {
-            sellerTotals.addRow(-1, seller, orderCount - 1, BigDecimal.valueOf((orderCount - 1) * 9999));
-        }
-        sellerTotals.addRow(1, seller, orderCount, BigDecimal.valueOf(orderCount * 9999));
-        long units = ++unitsSold[(int) product];
-        productPage.putLookup(0, product, units);
-        if (units > 1) {
-            productSales.addRow(-1, product, units - 1);
-        }
-        productSales.addRow(1, product, units);
-    }
-
-    /** Returns the thread CPU microseconds for one page of at most 20 rows. */
-    private static double timeReads(Index index, boolean isBinary, LongSupplier keys) {
-        IndexTables tables = index.replica.tables;
-        int width = tables.getLayout().outputs().size();
+    private static PageType createPageType(BenchmarkIndex index, boolean isBinary, LongSupplier keys, int percent) {
+        IndexLayout layout = index.replica.tables.getLayout();
+        int width = layout.outputs().size();
         var encoding = new RowEncoding.DataRows(Collections.nCopies(width, isBinary), "UTC");
         var program = new ReadProgram(
-                tables.getLayout(),
-                new ReadShape(0, IntStream.range(0, width).boxed().toList(), encoding));
-        long[] drawnKeys = LongStream.generate(keys).limit(REQUEST_COUNT).toArray();
-        ByteWriter output = new ByteWriter();
-        long startNanos = readCpuNanos();
-        for (long key : drawnKeys) {
-            byte[] from = KeyCodec.encodeValue(key);
+                layout, new ReadShape(0, IntStream.range(0, width).boxed().toList(), encoding));
+        return new PageType(index.name, index.replica.tables, program, keys, READS_PER_CUT * percent / 100);
+    }
+
+    private void applyCut(int writesPerRound) {
+        views.finishCut();
+        for (BenchmarkIndex index : views.indexes) {
+            List<Frame> frames = List.of(index.takeFrame(cut));
+            long startNanos = System.nanoTime();
+            index.replica.applyCut(frames);
+            if (cut % CUTS_PER_TICK == 0) {
+                index.replica.advanceRetention(cut - HISTORY_CUTS, pinnedCut);
+            }
+            recordTime("write", index.name, System.nanoTime() - startNanos, writesPerRound, writesPerRound);
+        }
+        cut++;
+    }
+
+    private void readPages(PageType page) {
+        List<ReadRequest> requests = LongStream.generate(page.keys())
+                .limit(page.countPerCut())
+                .mapToObj(KeyCodec::encodeValue)
+                .map(from -> new ReadRequest(0, from, KeyCodec.prefixEnd(from), false, 0, 20, 0, false))
+                .toList();
+        long startNanos = System.nanoTime();
+        for (ReadRequest request : requests) {
             output.reset();
-            requireNonNull(index.reader.read(
-                    program,
-                    tables,
-                    new ReadRequest(0, from, KeyCodec.prefixEnd(from), false, 0, 20, 0, false),
-                    tables.getPublishedCut(),
-                    output));
+            requireNonNull(reader.read(page.program(), page.tables(), request, cut - 1, output));
         }
-        return (readCpuNanos() - startNanos) / 1e3 / REQUEST_COUNT;
+        recordTime(
+                "read",
+                page.name(),
+                System.nanoTime() - startNanos,
+                page.countPerCut() * CUTS_PER_ROUND,
+                READS_PER_CUT * CUTS_PER_ROUND);
     }
 
-    private long drawCustomer() {
-        return drawZipf(customerCount, 0.6);
+    private void recordTime(
+            String operation, String indexName, long nanos, int indexCountPerRound, int totalCountPerRound) {
+        roundMicros.merge(operation, nanos / 1e3 / totalCountPerRound, Double::sum);
+        roundMicros.merge(operation + ": " + indexName, nanos / 1e3 / indexCountPerRound, Double::sum);
     }
 
-    private long drawProduct() {
-        return drawZipf(productCount, 0.99);
-    }
-
-    private long getSeller(long product) {
-        return (product - 1) * (product - 1) / productCount * sellerCount / productCount + 1;
-    }
-
-    private long drawZipf(int count, double skew) {
-        long rank = (long) Math.pow((Math.pow(count + 1, 1 - skew) - 1) * random.nextDouble() + 1, 1 / (1 - skew));
-        return (rank - 1) * 2_654_435_761L % count + 1;
-    }
-
-    private static IndexLayout.Lookup createLookup(int referenceColumn, SqlType... valueTypes) {
-        return new IndexLayout.Lookup(
-                createPlan(Lists.asList(INT, valueTypes)),
-                List.of(referenceColumn),
-                false,
-                IndexLayout.Distribution.REPLICATED);
-    }
-
-    private static Plan.Project createPlan(List<SqlType> types) {
-        return new Plan.Project(
-                new Plan.Values(List.of(), types),
-                IntStream.range(0, types.size())
-                        .<Expression>mapToObj(i -> new Expression.Column(i, types.get(i)))
-                        .toList());
-    }
-
-    private static final class Index {
-        final TestTables replica;
-        final GuardedReader reader;
-        final ByteWriter payload = new ByteWriter();
-
-        Index(List<SqlType> spineTypes, IndexLayout.Lookup... lookups) {
-            List<SqlType> types = new ArrayList<>(spineTypes);
-            Arrays.stream(lookups)
-                    .forEach(lookup -> lookup.plan().types().stream().skip(1).forEach(types::add));
-            replica = new TestTables(new IndexLayout(
-                    createPlan(spineTypes),
-                    List.of(),
-                    List.of(lookups),
-                    createPlan(types).expressions()));
-            reader = new GuardedReader(replica.reclaimer, null);
-        }
-
-        void addOrder(Object... row) {
-            ByteWriter key = new ByteWriter();
-            KeyCodec.writeValue(key, row[0]);
-            KeyCodec.writeValue(key, row[1], true, true);
-            ChangeFormat.writeChange(payload, ChangeFormat.SPINE_CHANNEL, key.toByteArray(), RowCodec.encode(row), 1);
-        }
-
-        void addRow(int weight, Object... row) {
-            ChangeFormat.writeChange(
-                    payload, ChangeFormat.SPINE_CHANNEL, KeyCodec.encodeValue(row[0]), RowCodec.encode(row), weight);
-        }
-
-        void putLookup(int lookupIndex, long key, Object... values) {
-            ChangeFormat.writeChange(
-                    payload,
-                    ChangeFormat.FIRST_LOOKUP_CHANNEL + lookupIndex,
-                    KeyCodec.encodeValue(key),
-                    RowCodec.encode(values),
-                    1);
-        }
-
-        void applyCut(long cut) {
-            replica.applyCut(List.of(new Frame(cut, cut, 0, true, payload.toByteArray())));
-            replica.advanceRetention(cut - cut % CHECKOUTS_PER_CUT - HISTORY_CUTS);
-            payload.reset();
-        }
+    private void printMemory() {
+        Arena arena = reclaimer.getArena();
+        System.out.printf(
+                "Arena: %d MiB allocated, %d MiB reserved%n",
+                arena.getAllocatedBytes() >> 20, arena.getReservedBytes() >> 20);
     }
 }
