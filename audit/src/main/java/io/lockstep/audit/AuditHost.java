@@ -1,6 +1,7 @@
 package io.lockstep.audit;
 
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.audit.AuditClient;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
@@ -14,7 +15,7 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.executor.MemoryPool;
 import java.util.List;
 
-/** The audit of one node: workers for audits on demand, and the scheduler of the continuous audit. */
+/** The audit of one node: its workers, and the scheduler of the continuous audit. */
 public final class AuditHost {
     private AuditHost() {}
 
@@ -30,15 +31,17 @@ public final class AuditHost {
             loop.execute(() -> {
                 AuditContext context = new AuditContext(
                         runtime,
+                        Service.AUDIT.addressOn(runtime.nodeId(), lane),
                         loop,
+                        new ThrottledExecutor(loop),
                         cluster,
                         new ControllerClient(runtime, lane, cluster),
                         new ShardScanner(runtime, lane, cluster),
                         new RoutingViewClient(runtime, lane, cluster, LocalViews.NONE),
                         new ViewAuditClient(runtime, lane),
+                        new AuditClient(runtime, lane, cluster),
                         memory);
-                RpcEndpoint.bind(
-                        runtime.network(), Service.AUDIT.addressOn(runtime.nodeId(), lane), new AuditWorker(context));
+                RpcEndpoint.bind(runtime.network(), context.address(), new AuditWorker(context));
                 if (lane == Service.AUDIT.lane()) {
                     new AuditScheduler(context).schedulePass();
                 }

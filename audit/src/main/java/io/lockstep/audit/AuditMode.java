@@ -1,6 +1,7 @@
 package io.lockstep.audit;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.lockstep.protocol.audit.AuditPlacement;
+import io.lockstep.runtime.Address;
 
 /** How fast an audit runs and how much it finds out. */
 enum AuditMode {
@@ -12,10 +13,12 @@ enum AuditMode {
     /** Runs at full speed and names the differing rows. */
     DETAILED;
 
-    private static final long BACKGROUND_PAGE_PAUSE_NANOS = MILLISECONDS.toNanos(50);
+    boolean isThrottled() {
+        return this == BACKGROUND;
+    }
 
-    /** Returns the pause after each page that is read from a view replica. */
-    long getPagePauseNanos() {
-        return this == BACKGROUND ? BACKGROUND_PAGE_PAUSE_NANOS : 0;
+    /** Returns a worker on {@code nodeId}. All background jobs use the same one, and so share its CPU budget. */
+    Address getWorker(int nodeId, long ordinal) {
+        return AuditPlacement.getWorker(nodeId, isThrottled() ? 0 : ordinal);
     }
 }

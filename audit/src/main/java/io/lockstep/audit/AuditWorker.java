@@ -1,8 +1,8 @@
 package io.lockstep.audit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.protocol.audit.AuditJob;
 import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
@@ -11,24 +11,26 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the audits on demand of one lane. */
+/** Runs the {@link AuditJob}s of one lane for as long as their callers poll them. */
 final class AuditWorker implements RpcEndpoint.RequestHandler {
-    private static final int MAX_RUNNING_JOBS = 16;
-    /** A job and its outcome are dropped after this many poll intervals without a request. */
-    private static final int MAX_IDLE_TICKS = 5;
-    /** A rebuild or a failover during an audit fails it, and another one at a later cut usually succeeds. */
-    private static final int MAX_ATTEMPTS = 3;
+    private static final int MAX_RUNNING_AUDITS = 16;
+    private static final int MAX_RUNNING_JOBS = 4096;
 
-    private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
-    private static final long FRESH_CUT_TIMEOUT_NANOS = SECONDS.toNanos(10);
-    private static final long CUT_POLL_NANOS = MILLISECONDS.toNanos(5);
+    /** A job and its outcome are dropped after this many poll intervals without a request. */
+    private static final int MAX_IDLE_TICKS = 15;
+
+    /** The workers of a reference query start at slightly different times. */
+    private static final long UNKNOWN_JOB_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final long THROTTLED_PAGE_PAUSE_NANOS = MILLISECONDS.toNanos(15);
 
     private final AuditContext context;
-    private final Map<Long, Job> jobsByRequestId = new HashMap<>();
+    private final Map<Long, Job> jobsById = new HashMap<>();
 
     AuditWorker(AuditContext context) {
         this.context = context;
@@ -36,98 +38,120 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
 
     @Override
     public void onRequest(Address sender, Message message, Consumer<Message> responder) {
-        if (!(message instanceof AuditMessage.Verify request)) {
-            return;
+        switch (message) {
+            case AuditMessage.RunJob request -> runJob(request, responder);
+            case AuditMessage.CancelJob(long jobId) -> removeJob(jobId);
+            case AuditMessage.FetchRows request -> fetchRows(request, responder);
+            default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
         }
-        Job job = jobsByRequestId.get(request.requestId());
+    }
+
+    private void runJob(AuditMessage.RunJob request, Consumer<Message> responder) {
+        Job job = jobsById.get(request.jobId());
         if (job == null) {
-            if (jobsByRequestId.values().stream()
-                            .filter(other -> other.outcome == null)
-                            .count()
-                    >= MAX_RUNNING_JOBS) {
+            int limit = request.job() instanceof AuditJob.VerifyRelation ? MAX_RUNNING_AUDITS : MAX_RUNNING_JOBS;
+            if (countRunningJobs(request.job().getClass()) >= limit) {
                 responder.accept(new AuditMessage.Failed(new SqlError(
                         SqlState.INSUFFICIENT_RESOURCES,
-                        "an audit worker runs at most " + MAX_RUNNING_JOBS + " audits at a time")));
+                        "an audit worker runs at most " + limit + " audits at a time")));
                 return;
             }
             job = new Job(request);
-            jobsByRequestId.put(request.requestId(), job);
-            job.startAttempt();
-            job.onTick();
+            jobsById.put(request.jobId(), job);
+            job.start();
         }
         job.onPoll(responder);
     }
 
-    private final class Job {
-        private final AuditMessage.Verify request;
-        private @Nullable Consumer<Message> responder;
-        private @Nullable Message outcome;
-        private Cancellable audit = Cancellable.NONE;
-        private int idleTickCount;
-        private int attemptCount;
+    private long countRunningJobs(Class<?> jobType) {
+        return jobsById.values().stream()
+                .filter(job -> job.outcome == null && jobType.isInstance(job.request.job()))
+                .count();
+    }
 
-        Job(AuditMessage.Verify request) {
+    private void fetchRows(AuditMessage.FetchRows request, Consumer<Message> responder) {
+        Job job = jobsById.get(request.jobId());
+        if (job == null || job.reference == null) {
+            context.loop()
+                    .schedule(
+                            UNKNOWN_JOB_DELAY_NANOS,
+                            () -> responder.accept(new AuditMessage.Failed(ExchangeReader.UNKNOWN_JOB)));
+        } else {
+            job.reference.fetchRows(request, responder);
+        }
+    }
+
+    private void removeJob(long jobId) {
+        Job job = jobsById.remove(jobId);
+        if (job != null) {
+            job.timer.cancel();
+            job.work.cancel();
+        }
+    }
+
+    private final class Job {
+        private final AuditMessage.RunJob request;
+        private final PendingPoll poll = new PendingPoll();
+        private @Nullable Message outcome;
+        private @Nullable ReferenceWorker reference;
+        private Cancellable work = Cancellable.NONE;
+        private Cancellable timer = Cancellable.NONE;
+        private int idleTickCount;
+
+        Job(AuditMessage.RunJob request) {
             this.request = request;
         }
 
-        void onPoll(Consumer<Message> newResponder) {
-            responder = newResponder;
+        void start() {
+            work = switch (request.job()) {
+                case AuditJob.VerifyRelation(int relationId) ->
+                    OnDemandAudit.start(
+                            context, relationId, audit -> finish(new AuditMessage.Finished(audit)), this::fail);
+                case AuditJob.DigestReplica job ->
+                    context.replicas()
+                            .computeDigests(
+                                    job.replica(),
+                                    job.columnCount(),
+                                    job.cut(),
+                                    job.bucketCount(),
+                                    job.isThrottled() ? THROTTLED_PAGE_PAUSE_NANOS : 0,
+                                    digests -> finish(new AuditMessage.Digested(digests.encode(), List.of())),
+                                    this::fail);
+                case AuditJob.DigestReference job -> {
+                    reference = new ReferenceWorker(context, request.jobId(), job);
+                    yield reference.start(this::finish, this::fail);
+                }
+            };
+            onTick();
+        }
+
+        void onPoll(Consumer<Message> responder) {
+            poll.setResponder(responder);
             idleTickCount = 0;
             if (outcome != null) {
-                sendResponse(outcome);
+                poll.sendResponse(outcome);
             }
         }
 
-        void onTick() {
-            sendResponse(new AuditMessage.Running());
+        private void onTick() {
+            poll.sendKeepAlive();
+            if (reference != null) {
+                reference.sendKeepAlives();
+            }
             if (++idleTickCount > MAX_IDLE_TICKS) {
-                audit.cancel();
-                jobsByRequestId.remove(request.requestId());
+                removeJob(request.jobId());
             } else {
-                context.loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, this::onTick);
+                timer = context.loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, this::onTick);
             }
         }
 
-        void startAttempt() {
-            attemptCount++;
-            context.controller().fetchFreshCut(FRESH_CUT_TIMEOUT_NANOS, this::auditAfterCut, this::onError);
-        }
-
-        private void auditAfterCut(long cutNumber) {
-            if (idleTickCount > MAX_IDLE_TICKS) {
-                return;
-            }
-            audit = context.cluster().latestCut().number() < cutNumber
-                    ? context.loop().schedule(CUT_POLL_NANOS, () -> auditAfterCut(cutNumber))
-                    : RelationAudit.start(
-                            context,
-                            request.relationId(),
-                            AuditMode.DETAILED,
-                            result -> finish(new AuditMessage.Finished(result)),
-                            this::onError);
-        }
-
-        private void onError(SqlError error) {
-            boolean isTransient = error.sqlState().equals(SqlState.CANNOT_CONNECT_NOW)
-                    || error.sqlState().equals(SqlState.SNAPSHOT_TOO_OLD);
-            if (isTransient && attemptCount < MAX_ATTEMPTS) {
-                audit = context.loop().schedule(RETRY_DELAY_NANOS, this::startAttempt);
-            } else {
-                finish(new AuditMessage.Failed(error));
-            }
+        private void fail(SqlError error) {
+            finish(new AuditMessage.Failed(error));
         }
 
         private void finish(Message result) {
             outcome = result;
-            audit = Cancellable.NONE;
-            sendResponse(result);
-        }
-
-        private void sendResponse(Message response) {
-            if (responder != null) {
-                responder.accept(response);
-                responder = null;
-            }
+            poll.sendResponse(result);
         }
     }
 }

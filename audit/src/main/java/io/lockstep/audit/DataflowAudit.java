@@ -1,15 +1,18 @@
 package io.lockstep.audit;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.runtime.Cancellable;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
-import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,26 +21,23 @@ final class DataflowAudit {
     private static final int TOTAL_BUCKET_COUNT = 1 << 16;
     private static final int MAX_SAMPLED_REPLICAS = 3;
 
-    private final AuditContext context;
-    private final DataflowDefinition definition;
-    private final Cut cut;
     private final AuditMode mode;
+    private final int partitionCount;
     private final int bucketCount;
-    private final List<RowDigests> expectedByPartition = new ArrayList<>();
+    private final ReferenceQuery reference;
+    private final RowDigests expected;
     private final List<ReplicaCheck> checks = new ArrayList<>();
-    private final ByteWriter scratch = new ByteWriter();
     private Cancellable query = Cancellable.NONE;
-    private long rowCount;
     private boolean isSampleComplete;
 
     DataflowAudit(AuditContext context, Dataflow dataflow, Cut cut, AuditMode mode) {
-        this.context = context;
-        this.definition = dataflow.definition();
-        this.cut = cut;
+        DataflowDefinition definition = dataflow.definition();
         this.mode = mode;
-        bucketCount = TOTAL_BUCKET_COUNT / definition.viewPartitions();
-        for (int partition = 0; partition < definition.viewPartitions(); partition++) {
-            expectedByPartition.add(RowDigests.createEmpty(bucketCount));
+        partitionCount = definition.viewPartitions();
+        bucketCount = TOTAL_BUCKET_COUNT / partitionCount;
+        reference = new ReferenceQuery(context, definition, cut, bucketCount, mode);
+        expected = RowDigests.createEmpty(bucketCount * partitionCount);
+        for (int partition = 0; partition < partitionCount; partition++) {
             for (int nodeId : dataflow.viewNodeIds().get(partition)) {
                 checks.add(new ReplicaCheck(
                         context, definition, new ReplicaId(definition.id(), partition, nodeId), cut.number()));
@@ -54,48 +54,38 @@ final class DataflowAudit {
     }
 
     void computeExpectedDigests(Runnable onDone, Consumer<SqlError> onError) {
-        query = ReferenceQuery.start(
-                context,
-                definition.plan(),
-                cut,
-                mode,
-                row -> {
-                    expectedByPartition.get(getPartition(row)).addRowHash(RowDigests.hashRow(row, scratch));
-                    rowCount++;
-                },
-                onDone,
-                onError);
+        query = reference.start(List.of(), result -> expected.addEncoded(result.digests()), onDone, onError);
     }
 
     void compareDigests() {
-        checks.forEach(check ->
-                check.compareDigests(expectedByPartition.get(check.replica().partition())));
+        checks.forEach(check -> check.compareDigests(getExpectedDigests(check)));
     }
 
     void fetchSamples(Runnable onDone) {
         Steps.runConcurrently(
                 listSampledChecks(),
-                (check, onFetched) -> check.fetchSample(
-                        expectedByPartition.get(check.replica().partition()), onFetched),
+                (check, onFetched) -> check.fetchSample(getExpectedDigests(check), onFetched),
                 onDone);
     }
 
     /** Subtracts the expected rows from the samples. If that fails, the differing buckets are still reported. */
     void completeSamples(Runnable onDone) {
-        List<ReplicaCheck> sampled = listSampledChecks();
-        if (sampled.isEmpty()) {
+        ListMultimap<Integer, ReplicaCheck> checksByBucket = ArrayListMultimap.create();
+        for (ReplicaCheck check : listSampledChecks()) {
+            check.getSampledBuckets().forEach(bucket -> checksByBucket.put(getFirstBucket(check) + bucket, check));
+        }
+        if (checksByBucket.isEmpty()) {
             onDone.run();
             return;
         }
-        query = ReferenceQuery.start(
-                context,
-                definition.plan(),
-                cut,
-                mode,
-                row -> {
-                    int bucket = RowDigests.getBucket(RowDigests.hashRow(row, scratch), bucketCount);
-                    int partition = getPartition(row);
-                    sampled.forEach(check -> check.addExpectedRow(row, partition, bucket));
+        query = reference.start(
+                List.copyOf(checksByBucket.keySet()),
+                result -> {
+                    for (AuditMessage.SampledRow sample : result.sampledRows()) {
+                        checksByBucket
+                                .get(sample.bucket())
+                                .forEach(check -> check.addExpectedRow(RowCodec.decode(sample.row())));
+                    }
                 },
                 () -> {
                     isSampleComplete = true;
@@ -115,16 +105,17 @@ final class DataflowAudit {
                         .map(check -> check.replica().partition())
                         .distinct()
                         .count()
-                == definition.viewPartitions();
+                == partitionCount;
     }
 
     void reportTo(AuditFindings findings) {
-        findings.setRowCount(rowCount);
+        findings.setRowCount(Arrays.stream(expected.rowCounts()).sum());
         checks.forEach(check -> check.reportTo(findings, isSampleComplete));
     }
 
     void cancel() {
         query.cancel();
+        checks.forEach(ReplicaCheck::cancelDigests);
     }
 
     private List<ReplicaCheck> listSampledChecks() {
@@ -134,9 +125,11 @@ final class DataflowAudit {
                 .toList();
     }
 
-    private int getPartition(Object[] row) {
-        return definition.viewPartitions() == 1
-                ? 0
-                : KeyCodec.partitionOfValue(row[definition.keys().getFirst().column()], definition.viewPartitions());
+    private RowDigests getExpectedDigests(ReplicaCheck check) {
+        return expected.copyBuckets(getFirstBucket(check), bucketCount);
+    }
+
+    private int getFirstBucket(ReplicaCheck check) {
+        return check.replica().partition() * bucketCount;
     }
 }

@@ -1,82 +1,85 @@
 package io.lockstep.audit;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.lockstep.protocol.audit.AuditJob;
+import io.lockstep.protocol.audit.AuditMessage;
+import io.lockstep.protocol.audit.AuditPlacement;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.protocol.shard.TableRowSource;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
-import io.lockstep.sql.executor.ExecutionResources;
-import io.lockstep.sql.executor.QueryExecution;
-import io.lockstep.sql.executor.RowSource;
-import io.lockstep.sql.function.EvaluationContext;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
-/** Computes the expected rows of a dataflow from its tables at one cut, with the batch executor. */
-final class ReferenceQuery {
-    private ReferenceQuery() {}
+/** Computes the expected rows of a dataflow from its tables at one cut, on workers next to the shards. */
+record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut cut, int bucketCount, AuditMode mode) {
+    /** A detailed audit uses several lanes of each node until it has this many workers. */
+    private static final int TARGET_WORKER_COUNT = 6;
 
-    /** Passes every row of {@code plan} to {@code onRow}. The caller pins {@code cut}. */
-    static Cancellable start(
-            AuditContext context,
-            Plan plan,
-            Cut cut,
-            AuditMode mode,
-            Consumer<Object[]> onRow,
+    /** Passes the result of each worker to {@code onResult}. The caller pins {@code cut}. */
+    Cancellable start(
+            List<Integer> sampledBuckets,
+            Consumer<AuditMessage.Digested> onResult,
             Runnable onEnd,
             Consumer<SqlError> onError) {
-        RowSource rows = new QueryExecution(
-                breakLimitTies(plan),
-                EvaluationContext.EMPTY,
-                query -> new TableRowSource(context.scanner(), cut, query, EvaluationContext.EMPTY),
-                new ExecutionResources(
-                        context.loop(),
-                        context.runtime().disk(),
-                        context.memory(),
-                        mode == AuditMode.BACKGROUND ? new ThrottledExecutor(context.loop()) : context.loop()));
-        readPages(rows, onRow, onEnd, onError);
-        return rows::close;
-    }
-
-    private static void readPages(
-            RowSource rows, Consumer<Object[]> onRow, Runnable onEnd, Consumer<SqlError> onError) {
-        rows.fetch(
-                page -> {
-                    page.rows().forEach(onRow);
-                    if (page.isLast()) {
-                        onEnd.run();
-                    } else {
-                        readPages(rows, onRow, onEnd, onError);
-                    }
-                },
-                onError);
-    }
-
-    /** SQL lets LIMIT choose among tied rows, but a view orders them by all columns. */
-    private static Plan breakLimitTies(Plan plan) {
-        Plan rewritten = Plans.mapInputs(plan, ReferenceQuery::breakLimitTies);
-        return rewritten instanceof Plan.Limit ? Plans.mapInputs(rewritten, ReferenceQuery::makeOrderTotal) : rewritten;
-    }
-
-    private static Plan makeOrderTotal(Plan plan) {
-        if (plan instanceof Plan.Project) {
-            return Plans.mapInputs(plan, ReferenceQuery::makeOrderTotal);
+        List<Address> workerByShard = assignShards();
+        List<Address> workers = workerByShard.stream().distinct().toList();
+        var request = new AuditMessage.RunJob(
+                context.loop().random().nextLong(),
+                new AuditJob.DigestReference(
+                        definition,
+                        cut,
+                        workers,
+                        workerByShard.stream().map(workers::indexOf).toList(),
+                        bucketCount,
+                        sampledBuckets,
+                        mode.isThrottled()));
+        List<Cancellable> jobs = new ArrayList<>();
+        Cancellable allJobs = () -> jobs.forEach(Cancellable::cancel);
+        Runnable countdown = Steps.createCountdown(workers.size(), onEnd);
+        for (Address worker : workers) {
+            jobs.add(context.workers()
+                    .pollWorker(
+                            worker,
+                            request,
+                            AuditMessage.Digested.class,
+                            result -> {
+                                onResult.accept(result);
+                                countdown.run();
+                            },
+                            error -> {
+                                allJobs.cancel();
+                                onError.accept(error);
+                            }));
         }
-        Stream<SortKey> allColumns =
-                Plans.getOrdinals(plan.types().size()).stream().map(SortKey::ascending);
-        return new Plan.Sort(
-                plan instanceof Plan.Sort sort ? sort.input() : plan,
-                Stream.concat(findOrder(plan).stream(), allColumns).toList());
+        return allJobs;
     }
 
-    private static List<SortKey> findOrder(Plan plan) {
-        return switch (plan) {
-            case Plan.Sort sort -> sort.keys();
-            case Plan.Filter _, Plan.Limit _ -> findOrder(Plans.getInputs(plan).getFirst());
-            default -> List.of();
-        };
+    /** Gives each shard to the live replica that has the fewest so far. Without one, this node tries to scan it. */
+    private List<Address> assignShards() {
+        ClusterMetadata metadata = context.cluster().metadata();
+        long nodeCount = metadata.shards().stream()
+                .flatMap(shard -> shard.hostNodeIds().stream())
+                .distinct()
+                .count();
+        int laneCount = mode.isThrottled()
+                ? 1
+                : Math.clamp(TARGET_WORKER_COUNT / nodeCount, 1, AuditPlacement.WORKERS_PER_NODE);
+        Multiset<Integer> assignedNodeIds = HashMultiset.create();
+        List<Address> workerByShard = new ArrayList<>();
+        for (GroupPlacement shard : metadata.shards()) {
+            int nodeId = shard.hostNodeIds().stream()
+                    .filter(metadata::isLive)
+                    .min(Comparator.comparingInt(assignedNodeIds::count))
+                    .orElse(context.runtime().nodeId());
+            workerByShard.add(mode.getWorker(nodeId, definition.id() + assignedNodeIds.add(nodeId, 1) % laneCount));
+        }
+        return workerByShard;
     }
 }

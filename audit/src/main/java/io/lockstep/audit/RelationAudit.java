@@ -77,6 +77,12 @@ final class RelationAudit {
         return audit::stop;
     }
 
+    /** Returns whether an audit at a later cut may succeed after {@code error}. */
+    static boolean isTransient(SqlError error) {
+        return error.sqlState().equals(SqlState.CANNOT_CONNECT_NOW)
+                || error.sqlState().equals(SqlState.SNAPSHOT_TOO_OLD);
+    }
+
     private void computeDigests() {
         Runnable onSideDone = Steps.createCountdown(2, guardStep(this::compareDigests));
         Steps.runSequentially(

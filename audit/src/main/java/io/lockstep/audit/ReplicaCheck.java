@@ -4,18 +4,22 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.lockstep.protocol.audit.AuditJob;
+import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one audit has learned about one view replica. */
@@ -28,6 +32,8 @@ final class ReplicaCheck {
 
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+    private static final long THROTTLED_STORAGE_PAUSE_NANOS = MILLISECONDS.toNanos(50);
+
     private final AuditContext context;
     private final DataflowDefinition definition;
     private final ReplicaId replica;
@@ -37,6 +43,7 @@ final class ReplicaCheck {
     private final BitSet sampledBuckets = new BitSet();
     private @Nullable RowDigests digests;
     private @Nullable SqlError error;
+    private Cancellable digestStep = Cancellable.NONE;
     private boolean isStorageDamaged;
     private List<Integer> differingBuckets = List.of();
 
@@ -69,25 +76,29 @@ final class ReplicaCheck {
             createErrorHandler(onDone).accept(new SqlError(SqlState.CANNOT_CONNECT_NOW, "the node is down"));
             return;
         }
-        context.replicas()
-                .computeDigests(
-                        replica,
-                        definition.plan().types().size(),
-                        cut,
-                        bucketCount,
-                        mode.getPagePauseNanos(),
+        digestStep = context.workers()
+                .runJob(
+                        mode.getWorker(replica.nodeId(), definition.id() + replica.partition()),
+                        new AuditJob.DigestReplica(
+                                replica, definition.plan().types().size(), cut, bucketCount, mode.isThrottled()),
+                        AuditMessage.Digested.class,
                         result -> {
-                            digests = result;
+                            digests = RowDigests.createEmpty(bucketCount);
+                            digests.addEncoded(result.digests());
                             onDone.run();
                         },
                         cause -> {
                             if (mode == AuditMode.DETAILED && mayCatchUp(cause)) {
-                                context.loop()
+                                digestStep = context.loop()
                                         .schedule(RETRY_DELAY_NANOS, () -> fetchDigests(bucketCount, mode, onDone));
                             } else {
                                 createErrorHandler(onDone).accept(cause);
                             }
                         });
+    }
+
+    void cancelDigests() {
+        digestStep.cancel();
     }
 
     private boolean mayCatchUp(SqlError cause) {
@@ -118,7 +129,7 @@ final class ReplicaCheck {
         context.replicas()
                 .verifyStorage(
                         replica,
-                        mode.getPagePauseNanos(),
+                        mode.isThrottled() ? THROTTLED_STORAGE_PAUSE_NANOS : 0,
                         isEqual -> {
                             isStorageDamaged = !isEqual;
                             onDone.run();
@@ -159,10 +170,13 @@ final class ReplicaCheck {
                         createErrorHandler(onDone));
     }
 
-    void addExpectedRow(Object[] row, int partition, int bucket) {
-        if (partition == replica.partition() && sampledBuckets.get(bucket)) {
-            difference.addExpectedRow(row);
-        }
+    IntStream getSampledBuckets() {
+        return sampledBuckets.stream();
+    }
+
+    /** Adds an expected row of a sampled bucket. */
+    void addExpectedRow(Object[] row) {
+        difference.addExpectedRow(row);
     }
 
     /** Reports the findings. {@code isSampleComplete} is whether all expected rows were added. */

@@ -4,17 +4,25 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 
-/** Runs one task at a time on a loop, and pauses between them to keep their share of its time. */
+/** Runs tasks on a loop one at a time, and pauses between them to limit their share of its time. */
 final class ThrottledExecutor implements Executor {
     private static final int CPU_PERCENT = 2;
+
     /** Shorter pauses would spend the budget on waking the thread. */
-    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+
     /** A task can seem long because the process was paused. */
     private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(1);
 
     private final EventLoop loop;
+
+    /** The first task is running or scheduled. A query execution submits one slice at a time, which bounds the queue. */
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+
     private long pendingPauseNanos;
 
     ThrottledExecutor(EventLoop loop) {
@@ -23,17 +31,28 @@ final class ThrottledExecutor implements Executor {
 
     @Override
     public void execute(Runnable task) {
+        tasks.add(task);
+        if (tasks.size() == 1) {
+            scheduleFirstTask();
+        }
+    }
+
+    private void scheduleFirstTask() {
         if (pendingPauseNanos < MIN_PAUSE_NANOS) {
-            loop.execute(() -> runTimed(task));
+            loop.execute(this::runFirstTask);
         } else {
-            loop.schedule(Math.min(pendingPauseNanos, MAX_PAUSE_NANOS), () -> runTimed(task));
+            loop.schedule(Math.min(pendingPauseNanos, MAX_PAUSE_NANOS), this::runFirstTask);
             pendingPauseNanos = 0;
         }
     }
 
-    private void runTimed(Runnable task) {
+    private void runFirstTask() {
         long startNanos = loop.nowNanos();
-        task.run();
+        tasks.element().run();
+        tasks.remove();
         pendingPauseNanos += (loop.nowNanos() - startNanos) * (100 - CPU_PERCENT) / CPU_PERCENT;
+        if (!tasks.isEmpty()) {
+            scheduleFirstTask();
+        }
     }
 }

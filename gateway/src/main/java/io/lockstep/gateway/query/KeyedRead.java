@@ -16,7 +16,6 @@ import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
@@ -53,10 +52,8 @@ final class KeyedRead {
             shardKeys.add(ExpressionCompiler.compile(shardKey));
             distinctKeyExpressions.add(shardKey);
             scans.add(ShardPlan.ofQuery(catalog, query));
-            List<ResultColumn> columns = query.outputs().stream()
-                    .map(output -> ResultColumn.of("", output.type()))
-                    .toList();
-            return new Plan.SystemScan(RESULT_PREFIX + (scans.size() - 1), Plans.getOrdinals(columns.size()), columns);
+            return Plans.scanIntermediateResult(
+                    RESULT_PREFIX + (scans.size() - 1), Lists.transform(query.outputs(), Expression::type));
         });
     }
 

@@ -5,18 +5,34 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
+import java.util.List;
 
 /** The messages of {@link Service#AUDIT}. */
 public sealed interface AuditMessage extends Message {
-    /** A worker answers each {@link Verify} within this time. */
+    /** A worker answers each {@link RunJob} and {@link FetchRows} within this time, at least with {@link Running}. */
     long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-    /** Starts an audit or asks for its outcome. The worker cancels it once the request is no longer repeated. */
-    record Verify(long requestId, int relationId) implements AuditMessage {}
+    /** Starts a job or asks for its outcome. The worker cancels it once the request is no longer repeated. */
+    record RunJob(long jobId, AuditJob job) implements AuditMessage {}
+
+    record CancelJob(long jobId) implements AuditMessage {}
 
     record Running() implements AuditMessage {}
 
+    record Failed(SqlError error) implements AuditMessage {}
+
+    /** The outcome of {@link AuditJob.VerifyRelation}. */
     record Finished(AuditRecord audit) implements AuditMessage {}
 
-    record Failed(SqlError error) implements AuditMessage {}
+    /** The outcome of the other jobs. {@code digests} are encoded {@link RowDigests}. */
+    record Digested(byte[] digests, List<SampledRow> sampledRows) implements AuditMessage {}
+
+    /** An expected row in the {@code RowCodec} encoding. */
+    record SampledRow(int bucket, byte[] row) {}
+
+    /** Asks another worker of a {@link AuditJob.DigestReference} for a page, and acknowledges the earlier ones. */
+    record FetchRows(long jobId, int exchangeIndex, int consumerIndex, long pageIndex) implements AuditMessage {}
+
+    /** Answers {@link FetchRows}. {@code producerId} changes if the job has restarted on the sender. */
+    record ExchangePage(long producerId, byte[] packedRows, boolean isLast) implements AuditMessage {}
 }

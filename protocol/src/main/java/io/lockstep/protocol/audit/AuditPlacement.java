@@ -27,17 +27,23 @@ public final class AuditPlacement {
                 .toList();
     }
 
-    /** Returns the worker of {@code relationId} on a live projector node, or null if there is no such node. */
-    public static @Nullable Address findWorker(ClusterMetadata metadata, int relationId) {
-        List<ClusterNode> nodes = metadata.nodes().values().stream()
+    /** Returns the live projector nodes. The first one coordinates the continuous audit. */
+    public static List<Integer> listCoordinatorNodeIds(ClusterMetadata metadata) {
+        return metadata.nodes().values().stream()
                 .filter(node -> node.isLive() && node.hasRole(Role.PROJECTOR))
+                .map(ClusterNode::nodeId)
                 .toList();
-        if (nodes.isEmpty()) {
-            return null;
-        }
+    }
+
+    /** Returns the worker that coordinates an audit of {@code relationId} on demand, or null if there is none. */
+    static @Nullable Address findCoordinator(ClusterMetadata metadata, int relationId) {
+        List<Integer> nodeIds = listCoordinatorNodeIds(metadata);
         int ordinal = Math.max(0, listRelationIds(metadata).indexOf(relationId));
-        return Service.AUDIT.addressOn(
-                nodes.get(ordinal % nodes.size()).nodeId(),
-                Service.AUDIT.lane() + ordinal / nodes.size() % WORKERS_PER_NODE);
+        return nodeIds.isEmpty() ? null : getWorker(nodeIds.get(ordinal % nodeIds.size()), ordinal / nodeIds.size());
+    }
+
+    /** Returns the worker of {@code nodeId} with the index {@code ordinal}, modulo their number. */
+    public static Address getWorker(int nodeId, long ordinal) {
+        return Service.AUDIT.addressOn(nodeId, Service.AUDIT.lane() + Math.floorMod(ordinal, WORKERS_PER_NODE));
     }
 }

@@ -1,13 +1,11 @@
 package io.lockstep.protocol.shard;
 
-import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
-import com.google.common.primitives.Ints;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Cancellable;
-import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.executor.PageRequestSlot;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.Expression;
@@ -20,12 +18,14 @@ import io.lockstep.sql.plan.KeyRangeEvaluator;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,18 @@ import org.jspecify.annotations.Nullable;
  * and decodes only the columns that its query needs. The caller pins the cut.
  */
 public final class TableRowSource implements RowSource {
-    /** Pages that are requested or buffered. */
-    private static final int MAX_OUTSTANDING_PAGES = 8;
+    /** How many pages are requested or buffered at a time, and their size. */
+    public record Prefetch(int pageCount, int pageBytes) {
+        /** Keeps many nodes busy. */
+        public static final Prefetch CLUSTER = new Prefetch(8, ShardScanner.DEFAULT_PAGE_BYTES);
+
+        /** Keeps one event loop supplied from its own node. */
+        public static final Prefetch LOCAL = new Prefetch(2, ShardScanner.DEFAULT_PAGE_BYTES);
+
+        /** Occupies a core for only a fraction of a millisecond at a time. */
+        public static final Prefetch MINIMAL = new Prefetch(1, 48 << 10);
+    }
+
     /** The first pages of a query with a LIMIT are small, because few of their rows are usually needed. */
     private static final int LIMITED_PAGE_BYTES = 8 << 10;
 
@@ -47,12 +57,22 @@ public final class TableRowSource implements RowSource {
     private final ArrayDeque<Cursor> idleCursors = new ArrayDeque<>();
     private final List<Cursor> activeCursors = new ArrayList<>();
     private final ArrayDeque<ScanPage> pages = new ArrayDeque<>();
-    private @Nullable PageRequest request;
-    private @Nullable SqlError failure;
-
-    private record PageRequest(Consumer<RowPage> onPage, Consumer<SqlError> onError) {}
+    private final PageRequestSlot request = new PageRequestSlot();
+    private final Prefetch prefetch;
 
     public TableRowSource(ShardScanner scanner, Cut cut, ScanQuery query, EvaluationContext context) {
+        this(scanner, cut, query, context, _ -> true, Prefetch.CLUSTER);
+    }
+
+    /** Creates a source that reads only the shards whose id {@code shardFilter} accepts. */
+    public TableRowSource(
+            ShardScanner scanner,
+            Cut cut,
+            ScanQuery query,
+            EvaluationContext context,
+            IntPredicate shardFilter,
+            Prefetch prefetch) {
+        this.prefetch = prefetch;
         this.scanner = scanner;
         this.cut = cut;
         table = ((Plan.TableScan) query.scan()).table();
@@ -64,12 +84,12 @@ public final class TableRowSource implements RowSource {
                         evaluateCount(query.limit(), Long.MAX_VALUE, context),
                         evaluateCount(query.offset(), 0, context));
         int shardCount = cut.indexes().length;
-        int pageBytes = query.limit() == null ? ShardScanner.DEFAULT_PAGE_BYTES : LIMITED_PAGE_BYTES;
+        int pageBytes = query.limit() == null ? prefetch.pageBytes() : LIMITED_PAGE_BYTES;
         for (KeyRange range : new KeyRangeEvaluator(path).evaluate(context)) {
             IntStream shardIds = range.partitionKey() == null
                     ? IntStream.range(0, shardCount)
                     : IntStream.of(KeyCodec.partitionOfValue(range.partitionKey(), shardCount));
-            shardIds.forEach(shardId -> idleCursors.add(new Cursor(shardId, range, pageBytes)));
+            shardIds.filter(shardFilter).forEach(shardId -> idleCursors.add(new Cursor(shardId, range, pageBytes)));
         }
     }
 
@@ -88,7 +108,7 @@ public final class TableRowSource implements RowSource {
 
     @Override
     public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
-        request = new PageRequest(onPage, onError);
+        request.setCallbacks(onPage, onError);
         deliverPage();
     }
 
@@ -98,45 +118,25 @@ public final class TableRowSource implements RowSource {
         activeCursors.clear();
         idleCursors.clear();
         pages.clear();
-        request = null;
     }
 
     private void deliverPage() {
-        PageRequest current = request;
-        if (current == null) {
-            return;
-        }
-        if (failure != null) {
-            close();
-            current.onError().accept(failure);
+        if (!request.isWaiting()) {
             return;
         }
         ScanPage page = pages.poll();
-        while (!idleCursors.isEmpty() && activeCursors.size() + pages.size() < MAX_OUTSTANDING_PAGES) {
+        while (!idleCursors.isEmpty() && activeCursors.size() + pages.size() < prefetch.pageCount()) {
             idleCursors.removeFirst().requestPage();
         }
         boolean isLast = pages.isEmpty() && activeCursors.isEmpty();
         if (page != null || isLast) {
-            request = null;
-            current.onPage().accept(new RowPage(page == null ? List.of() : decodeLazily(page), isLast));
+            request.deliverPage(new RowPage(
+                    page == null ? List.of() : PackedRows.decodeLazily(page.packedRows(), this::decodeRow), isLast));
         }
     }
 
-    /** Decodes each row when it is read, which is within the executor's time slices. */
-    private List<Object[]> decodeLazily(ScanPage page) {
-        int[] rowOffsets = new int[page.rowCount()];
-        ByteReader reader = new ByteReader(page.packedRows());
-        for (int i = 0; i < rowOffsets.length; i++) {
-            rowOffsets[i] = reader.position();
-            reader.skip(reader.readVarInt());
-        }
-        return Lists.transform(Ints.asList(rowOffsets), offset -> decodeRow(page.packedRows(), offset));
-    }
-
-    private Object[] decodeRow(byte[] bytes, int rowOffset) {
-        ByteReader reader = new ByteReader(bytes, rowOffset, bytes.length - rowOffset);
-        int length = reader.readVarInt();
-        int offset = reader.position();
+    private Object[] decodeRow(byte[] bytes, int rowOffset, int length) {
+        int offset = rowOffset;
         int end = offset + length;
         Object[] row = new Object[decodedColumns.length()];
         for (int column = 0; column < row.length; column++) {
@@ -168,10 +168,8 @@ public final class TableRowSource implements RowSource {
 
         void requestPage() {
             activeCursors.add(this);
-            call = scanner.scan(cut, shardId, table.storageId(), nextKey, endKey, pageBytes, this::onPage, error -> {
-                failure = error;
-                deliverPage();
-            });
+            call = scanner.scan(
+                    cut, shardId, table.storageId(), nextKey, endKey, pageBytes, this::onPage, request::fail);
         }
 
         private void onPage(ScanPage page) {
@@ -180,7 +178,7 @@ public final class TableRowSource implements RowSource {
             rowCount += page.rowCount();
             if (page.nextKey() != null && rowCount < rowLimitPerRange) {
                 nextKey = page.nextKey();
-                pageBytes = Math.min(4 * pageBytes, ShardScanner.DEFAULT_PAGE_BYTES);
+                pageBytes = Math.min(4 * pageBytes, prefetch.pageBytes());
                 idleCursors.addFirst(this);
             }
             deliverPage();

@@ -30,6 +30,14 @@ public final class Plans {
                 view.id(), view.name(), getOrdinals(view.columns().size()), view.columns());
     }
 
+    /** Returns a leaf for rows that another execution computes, and that a scan provider recognizes by {@code name}. */
+    public static Plan.SystemScan scanIntermediateResult(String name, List<SqlType> types) {
+        return new Plan.SystemScan(
+                name,
+                getOrdinals(types.size()),
+                types.stream().map(type -> ResultColumn.of("", type)).toList());
+    }
+
     /** Returns the integers from 0 to {@code count - 1}. */
     public static List<Integer> getOrdinals(int count) {
         return IntStream.range(0, count).boxed().toList();

@@ -119,6 +119,54 @@ class AuditSimulationTest {
         assertThat(executeSql(READ_FINDINGS)).isEmpty();
     }
 
+    @Test
+    void verifiesQueriesThatExchangeRowsBetweenWorkers() {
+        getRows(
+                cluster.executeAndWait(
+                        0,
+                        TIMEOUT,
+                        "SET lockstep.atomicity = 'per_key'",
+                        "INSERT INTO items SELECT n, nullif(n % 7, 0), repeat(md5(n::text), 8) FROM generate_series(1000, 9000) n"));
+        getRows(cluster.executeAndWait(
+                0,
+                TIMEOUT,
+                "SET lockstep.atomicity = 'per_key'",
+                "INSERT INTO rules SELECT n, n % 3, 'x' FROM generate_series(1, 4) n"));
+        List<String> queries = List.of(
+                "SELECT i.id, i.label, r.owner_id FROM items i LEFT JOIN rules r ON r.id = i.owner_id",
+                "SELECT r.id, count(*) FROM items i LEFT JOIN rules r ON r.id = i.owner_id GROUP BY r.id",
+                "SELECT a.id, b.label FROM items a JOIN items b ON b.owner_id = a.owner_id AND b.id = a.id + 7",
+                "SELECT owner_id, avg(id), min(label), count(*) FILTER (WHERE id > 5000) FROM items GROUP BY owner_id",
+                "SELECT id % 3 AS remainder, count(DISTINCT owner_id) FROM items GROUP BY 1",
+                "SELECT count(*), sum(id) FROM items WHERE id < 0",
+                "SELECT r.id, t.total FROM rules r CROSS JOIN (SELECT count(DISTINCT owner_id) AS total FROM items) t",
+                "SELECT owner_id FROM items UNION SELECT id * 2 FROM rules UNION ALL SELECT 5",
+                "SELECT i.id FROM (SELECT * FROM items ORDER BY label LIMIT 9 OFFSET 2) i JOIN rules r ON r.id = i.owner_id",
+                "SELECT id FROM items LIMIT 0");
+        for (String query : queries) {
+            executeSql("CREATE MATERIALIZED VIEW checked AS " + query);
+            assertThat(executeSql("SELECT lockstep.verify('checked')").getFirst())
+                    .as(query)
+                    .contains(
+                            "\"mismatch_count\": 0",
+                            "\"row_count\": " + executeSql(query).size() + ",");
+            executeSql("DROP MATERIALIZED VIEW checked");
+        }
+    }
+
+    @Test
+    void pausesContinuousAuditUntilNextWrite() {
+        String countAudits = "SELECT count(*) FROM lockstep.audits";
+        simulation.runFor(Duration.ofMinutes(1));
+        List<String> initialCount = executeSql(countAudits);
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(executeSql(countAudits)).isEqualTo(initialCount);
+
+        insertUnrelatedItem();
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(executeSql(countAudits)).isNotEqualTo(initialCount);
+    }
+
     /** Alters the item in the change stream of the first remote replica that receives it. */
     private void plantInReplica(Fault fault) {
         executeSql("INSERT INTO rules VALUES (1, 1, '')");

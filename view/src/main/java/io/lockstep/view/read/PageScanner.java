@@ -3,6 +3,7 @@ package io.lockstep.view.read;
 import com.google.common.math.LongMath;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
@@ -22,6 +23,9 @@ final class PageScanner {
     /** Bounds the time that one page occupies an event loop, also when the rows are skipped or invisible. */
     private static final int MAX_PAGE_ENTRIES = 4096;
 
+    /** The audit reads all the time, so its pages must be too short to show in the latency of other reads. */
+    private static final int MAX_AUDIT_PAGE_ENTRIES = 512;
+
     private static final byte[] EMPTY = {};
 
     private final BlockAccess access;
@@ -32,6 +36,7 @@ final class PageScanner {
     private long remainingLimit;
     private int rowCount;
     private int entryCount;
+    private int entryLimit;
     private int outputLimit;
 
     PageScanner(BlockAccess access) {
@@ -47,6 +52,7 @@ final class PageScanner {
         remainingLimit = request.limit();
         rowCount = 0;
         entryCount = 0;
+        entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : MAX_PAGE_ENTRIES;
         outputLimit = output.size() + MAX_PAGE_BYTES;
         ReadRequest next = remainingLimit > 0 ? scanRows(program, tables, request, cut, output) : null;
         return new Page(cut, rowCount, EMPTY, next);
@@ -75,7 +81,7 @@ final class PageScanner {
                 checkErrors(tables, request.from(), request.to(), cut);
                 return null;
             }
-            if (entryCount >= MAX_PAGE_ENTRIES) {
+            if (entryCount >= entryLimit) {
                 return continueAt(
                         tables,
                         request,
@@ -90,7 +96,7 @@ final class PageScanner {
     private boolean fillBatch(ReadProgram program, long cut) {
         batch.reset(program);
         long targetSize = Math.min(RowBatch.CAPACITY, LongMath.saturatedAdd(remainingOffset, remainingLimit));
-        while (batch.size() < targetSize && entryCount < MAX_PAGE_ENTRIES) {
+        while (batch.size() < targetSize && entryCount < entryLimit) {
             if (!cursor.next()) {
                 return false;
             }

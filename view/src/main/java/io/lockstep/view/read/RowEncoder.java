@@ -57,7 +57,7 @@ final class RowEncoder {
     }
 
     private long hashStoredRow() {
-        return RowDigests.hashRow(RowCodec.decode(storedRow.array(), 0, storedRow.size()), scratch);
+        return RowDigests.hashStoredRow(storedRow.array(), 0, storedRow.size(), scratch);
     }
 
     private void writeFields(ReadProgram program, int row, ByteWriter output) {

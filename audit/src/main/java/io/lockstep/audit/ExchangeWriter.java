@@ -1,0 +1,130 @@
+package io.lockstep.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.audit.AuditMessage;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.executor.RowPage;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.storage.PackedRows;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's sending side of an exchange. It starts reading its input at the first request, and pauses while the
+ * buffer of any consumer is full.
+ */
+final class ExchangeWriter {
+    private static final int PAGE_BYTES = 32 << 10;
+    private static final int MAX_BUFFER_BYTES = 256 << 10;
+
+    private final long producerId;
+    private final RowSource input;
+    private final ToIntFunction<Object[]> partitioner;
+    private final List<Channel> channels;
+    private @Nullable SqlError failure;
+    private @Nullable Runnable onDrained;
+    private boolean isStarted;
+    private boolean isFetching;
+    private boolean isInputConsumed;
+
+    /** Creates a writer that sends each row to the consumer with the index that {@code partitioner} returns. */
+    ExchangeWriter(long producerId, RowSource input, int consumerCount, ToIntFunction<Object[]> partitioner) {
+        this.producerId = producerId;
+        this.input = input;
+        this.partitioner = partitioner;
+        this.channels = Stream.generate(Channel::new).limit(consumerCount).toList();
+    }
+
+    void fetchRows(AuditMessage.FetchRows request, Consumer<Message> responder) {
+        Channel channel = channels.get(request.consumerIndex());
+        if (request.pageIndex() == channel.sentPageCount) {
+            isStarted = true;
+            channel.poll.setResponder(responder);
+            advance();
+        } else if (request.pageIndex() == channel.sentPageCount - 1) {
+            responder.accept(requireNonNull(channel.lastPage));
+        } else {
+            responder.accept(new AuditMessage.Failed(ExchangeReader.WORKER_RESTARTED));
+        }
+    }
+
+    void sendKeepAlives() {
+        channels.forEach(channel -> channel.poll.sendKeepAlive());
+    }
+
+    /** Runs {@code callback} once every consumer was sent its last page, or at once if none has asked for rows. */
+    void awaitDrained(Runnable callback) {
+        onDrained = callback;
+        advance();
+    }
+
+    void close() {
+        input.close();
+    }
+
+    private void advance() {
+        channels.forEach(Channel::sendPageIfReady);
+        if (isStarted
+                && failure == null
+                && !isFetching
+                && !isInputConsumed
+                && channels.stream().allMatch(channel -> channel.rows.size() < MAX_BUFFER_BYTES)) {
+            isFetching = true;
+            input.fetch(this::partitionPage, this::fail);
+        }
+        Runnable callback = onDrained;
+        if (callback != null && (!isStarted || channels.stream().allMatch(Channel::isFinished))) {
+            onDrained = null;
+            callback.run();
+        }
+    }
+
+    private void partitionPage(RowPage page) {
+        isFetching = false;
+        isInputConsumed = page.isLast();
+        try {
+            for (Object[] row : page.rows()) {
+                PackedRows.append(channels.get(partitioner.applyAsInt(row)).rows, row);
+            }
+        } catch (RuntimeException e) {
+            failure = SqlException.convertFailure(e, "cannot compute the key of an exchange");
+        }
+        advance();
+    }
+
+    private void fail(SqlError error) {
+        failure = error;
+        advance();
+    }
+
+    /** The rows for one consumer. */
+    private final class Channel {
+        private final PendingPoll poll = new PendingPoll();
+        private ByteWriter rows = new ByteWriter();
+        private AuditMessage.@Nullable ExchangePage lastPage;
+        private long sentPageCount;
+
+        boolean isFinished() {
+            return lastPage != null && lastPage.isLast();
+        }
+
+        void sendPageIfReady() {
+            if (failure != null) {
+                poll.sendResponse(new AuditMessage.Failed(failure));
+            } else if (poll.isWaiting() && (isInputConsumed || rows.size() >= PAGE_BYTES)) {
+                lastPage = new AuditMessage.ExchangePage(producerId, rows.toByteArray(), isInputConsumed);
+                rows = isInputConsumed ? new ByteWriter() : rows;
+                rows.reset();
+                sentPageCount++;
+                poll.sendResponse(lastPage);
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.lockstep.audit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.cluster.AuditRecord;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.sql.SqlError;
+import java.util.function.Consumer;
+
+/** A detailed audit at a cut that covers every acknowledged write. */
+final class OnDemandAudit {
+    /** A rebuild or a failover during an audit fails it, and another one at a later cut usually succeeds. */
+    private static final int MAX_ATTEMPTS = 3;
+
+    private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+    private static final long FRESH_CUT_TIMEOUT_NANOS = SECONDS.toNanos(10);
+    private static final long CUT_POLL_NANOS = MILLISECONDS.toNanos(5);
+
+    private final AuditContext context;
+    private final int relationId;
+    private final Consumer<AuditRecord> onFinished;
+    private final Consumer<SqlError> onError;
+    private Cancellable step = Cancellable.NONE;
+    private int attemptCount;
+    private boolean isCancelled;
+
+    private OnDemandAudit(
+            AuditContext context, int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError) {
+        this.context = context;
+        this.relationId = relationId;
+        this.onFinished = onFinished;
+        this.onError = onError;
+    }
+
+    static Cancellable start(
+            AuditContext context, int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError) {
+        OnDemandAudit audit = new OnDemandAudit(context, relationId, onFinished, onError);
+        audit.startAttempt();
+        return () -> {
+            audit.isCancelled = true;
+            audit.step.cancel();
+        };
+    }
+
+    private void startAttempt() {
+        attemptCount++;
+        context.controller().fetchFreshCut(FRESH_CUT_TIMEOUT_NANOS, this::auditAfterCut, this::retryOrFail);
+    }
+
+    private void auditAfterCut(long cutNumber) {
+        if (!isCancelled) {
+            step = context.cluster().latestCut().number() < cutNumber
+                    ? context.loop().schedule(CUT_POLL_NANOS, () -> auditAfterCut(cutNumber))
+                    : RelationAudit.start(context, relationId, AuditMode.DETAILED, this::finish, this::retryOrFail);
+        }
+    }
+
+    private void finish(AuditRecord audit) {
+        step = Cancellable.NONE;
+        onFinished.accept(audit);
+    }
+
+    private void retryOrFail(SqlError error) {
+        if (RelationAudit.isTransient(error) && attemptCount < MAX_ATTEMPTS && !isCancelled) {
+            step = context.loop().schedule(RETRY_DELAY_NANOS, this::startAttempt);
+        } else {
+            onError.accept(error);
+        }
+    }
+}
