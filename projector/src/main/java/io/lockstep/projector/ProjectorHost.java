@@ -117,7 +117,7 @@ public final class ProjectorHost {
                         OUTPUT_RETENTION_BYTES,
                         () -> usableDiskBytes),
                 new ShardInputs(runtime, LANE, cluster, scheduler::wake),
-                new StreamSubscriber(runtime.network(), LANE, latestCut),
+                new StreamSubscriber(runtime.network(), LANE, cluster),
                 onStoreFailure);
     }
 

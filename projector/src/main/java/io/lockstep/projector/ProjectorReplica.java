@@ -20,12 +20,14 @@ final class ProjectorReplica {
 
     private final DataflowDefinition definition;
     private final int partition;
+    private final ProjectorServices services;
     private final List<StageReplica> stages;
     private final long catchUpCut;
 
     ProjectorReplica(Dataflow dataflow, int partition, ProjectorServices services) {
         this.definition = dataflow.definition();
         this.partition = partition;
+        this.services = services;
         stages = compileStages(definition).stream()
                 .filter(compiled -> partition < compiled.partitionCount())
                 .map(compiled -> new StageReplica(dataflow.definition(), partition, compiled, services))
@@ -40,6 +42,10 @@ final class ProjectorReplica {
 
     /** Thread-safe. */
     boolean isCaughtUp() {
+        if (definition.needsRebuild()) {
+            Dataflow dataflow = services.cluster().metadata().dataflows().get(definition.id());
+            return dataflow == null || dataflow.state() != Dataflow.State.ACTIVE;
+        }
         return stages.stream().allMatch(stage -> stage.status().stage().completedCut() >= catchUpCut);
     }
 
@@ -49,7 +55,7 @@ final class ProjectorReplica {
         long durableCut = appliedCut;
         long scannedRowCount = 0;
         long totalRowCount = 0;
-        String failure = stages.isEmpty() ? "the query could not be compiled" : null;
+        String failure = stages.isEmpty() ? describeMissingStages() : null;
         for (StageReplica stage : stages) {
             StageReplica.Status status = stage.status();
             appliedCut = Math.min(appliedCut, status.stage().completedCut());
@@ -69,10 +75,14 @@ final class ProjectorReplica {
                 failure);
     }
 
+    private String describeMissingStages() {
+        return definition.needsRebuild() ? "an earlier release built its state" : "the query could not be compiled";
+    }
+
     /** A defect in the compiler must fail one build. Halting would repeat on every projector node after each restart. */
     private static List<CompiledStage> compileStages(DataflowDefinition definition) {
         try {
-            return DataflowCompiler.compile(definition);
+            return definition.needsRebuild() ? List.of() : DataflowCompiler.compile(definition);
         } catch (RuntimeException e) {
             LOG.error("Cannot compile dataflow {} of {}", definition.id(), definition.relationName(), e);
             return List.of();
@@ -85,6 +95,9 @@ final class ProjectorReplica {
 
     /** Stops all stages and deletes their stored state. */
     void delete(Runnable onDeleted) {
+        if (stages.isEmpty()) {
+            services.loop().execute(onDeleted);
+        }
         Set<StageId> remaining = new HashSet<>(Lists.transform(stages, StageReplica::id));
         for (StageReplica stage : stages) {
             stage.delete(() -> {

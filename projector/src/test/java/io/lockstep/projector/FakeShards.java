@@ -27,21 +27,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves scans and change streams from logs in memory, in place of the shard role. */
 final class FakeShards {
-    static final int SHARD_COUNT = 4;
-
     private record Change(long storageId, ByteKey key, byte @Nullable [] after, ChangeEntry entry) {}
 
     private record SubscriptionId(Address subscriber, long id) {}
 
-    private final List<List<Change>> logs =
-            Stream.<List<Change>>generate(ArrayList::new).limit(SHARD_COUNT).toList();
+    private final List<List<Change>> logs;
     private final Map<Integer, Map<ByteKey, byte[]>> tables = new HashMap<>();
     private final Map<SubscriptionId, Sender> senders = new LinkedHashMap<>();
     private final RpcEndpoint rpc;
-    private long[] truncatedIndexes = new long[SHARD_COUNT];
+    private long[] truncatedIndexes;
 
-    FakeShards(NodeRuntime runtime) {
+    FakeShards(NodeRuntime runtime, int shardCount) {
+        logs = Stream.<List<Change>>generate(ArrayList::new).limit(shardCount).toList();
+        truncatedIndexes = new long[shardCount];
         rpc = RpcEndpoint.bind(runtime.network(), Service.SHARD.addressOn(runtime.nodeId()), this::onRequest);
+    }
+
+    int shardCount() {
+        return logs.size();
     }
 
     /** Replaces or, if {@code row} is null, deletes the row whose primary key is {@code id}. */
@@ -53,7 +56,7 @@ final class FakeShards {
         ByteWriter payload = new ByteWriter();
         EntryFormat.writeTransactionHeader(payload, new byte[0]);
         EntryFormat.writeChange(payload, table.storageId(), false, key, 0, before, after);
-        List<Change> log = logs.get(KeyCodec.partitionOf(key, SHARD_COUNT));
+        List<Change> log = logs.get(KeyCodec.partitionOf(key, shardCount()));
         log.add(new Change(
                 table.storageId(), new ByteKey(key), after, new ChangeEntry(log.size() + 1, payload.toByteArray())));
     }
@@ -64,7 +67,7 @@ final class FakeShards {
                 number,
                 0,
                 0,
-                new long[SHARD_COUNT],
+                new long[shardCount()],
                 logs.stream().mapToLong(List::size).toArray());
     }
 

@@ -35,7 +35,6 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,10 +45,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Two projector nodes in a simulation. Node 0 stands in for the shards, the controller and the view replicas. */
+/** Pairs of projector nodes in a simulation. Node 0 stands in for the shards, the controller and the view replicas. */
 final class ProjectorFixture {
     static final ImmutableList<Integer> PROJECTOR_NODE_IDS = ImmutableList.of(1, 2);
 
+    private static final int MIN_SHARD_COUNT = 4;
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     /** A dataflow and the models of its view partitions. */
@@ -63,29 +63,35 @@ final class ProjectorFixture {
     final FakeShards shards;
     private final NodeRuntime driver;
     private final long memoryBytes;
+    private final int nodePairCount;
     private final StreamSubscriber subscriber;
     private final Map<Long, Dataflow> dataflows = new TreeMap<>();
     private final Map<Integer, Supplier<List<ReplicaProgress>>> progressSources = new HashMap<>();
     private final List<MaintainedView> views = new ArrayList<>();
     private final MutableClusterView cluster;
     private Catalog catalog = Catalog.EMPTY;
-    private Cut retainedCut = Cut.createEmpty(FakeShards.SHARD_COUNT);
+    private Cut retainedCut;
+
+    ProjectorFixture(long seed, long memoryBytes) {
+        this(seed, memoryBytes, 1);
+    }
 
     /** Creates the tables a, b and c, each with the columns (id, ref, amount, label). */
-    ProjectorFixture(long seed, long memoryBytes) {
+    ProjectorFixture(long seed, long memoryBytes, int nodePairCount) {
+        this.nodePairCount = nodePairCount;
         this.memoryBytes = memoryBytes;
         simulation = new Simulation(seed);
         driver = simulation.node(0).start();
-        shards = new FakeShards(driver);
+        shards = new FakeShards(driver, Math.max(MIN_SHARD_COUNT, nodePairCount));
+        retainedCut = Cut.createEmpty(shards.shardCount());
         for (String name : List.of("a", "b", "c")) {
             var create = (Command.Ddl) analyze(
                     "CREATE TABLE " + name + " (id bigint PRIMARY KEY, ref bigint, amount numeric, label text)");
             catalog = catalog.apply(requireNonNull(create.change()));
         }
         cluster = new MutableClusterView(createMetadata(), retainedCut);
-        subscriber = new StreamSubscriber(
-                driver.network(), 0, () -> cluster.latestCut().number());
-        PROJECTOR_NODE_IDS.forEach(this::startProjector);
+        subscriber = new StreamSubscriber(driver.network(), 0, cluster);
+        IntStream.rangeClosed(1, 2 * nodePairCount).forEach(this::startProjector);
     }
 
     void startProjector(int nodeId) {
@@ -126,7 +132,10 @@ final class ProjectorFixture {
                 viewPartitions);
         var dataflow = new Dataflow(
                 definition,
-                Collections.nCopies(projectorPartitions, PROJECTOR_NODE_IDS),
+                IntStream.range(0, projectorPartitions)
+                        .map(partition -> partition % nodePairCount)
+                        .mapToObj(pair -> List.of(2 * pair + 1, 2 * pair + 2))
+                        .toList(),
                 List.of(),
                 Dataflow.NEVER,
                 Dataflow.NEVER);
@@ -160,6 +169,16 @@ final class ProjectorFixture {
         retainedCut = cluster.latestCut();
         shards.truncateLogs(retainedCut);
         cluster.publishMetadata(createMetadata());
+    }
+
+    /** Returns how many cuts the slowest view partition is behind. */
+    long computeLagCuts() {
+        return cluster.latestCut().number()
+                - views.stream()
+                        .flatMap(view -> view.partitions().stream())
+                        .mapToLong(ViewModel::appliedCut)
+                        .min()
+                        .orElseThrow();
     }
 
     void publishCutAndAwaitViews() {
@@ -212,7 +231,7 @@ final class ProjectorFixture {
     }
 
     private ClusterMetadata createMetadata() {
-        List<GroupPlacement> groups = IntStream.range(0, FakeShards.SHARD_COUNT)
+        List<GroupPlacement> groups = IntStream.range(0, shards.shardCount())
                 .mapToObj(shardId -> GroupPlacement.create(shardId, List.of(0)))
                 .toList();
         return new ClusterMetadata(

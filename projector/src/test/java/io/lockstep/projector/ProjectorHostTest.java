@@ -30,6 +30,7 @@ class ProjectorHostTest {
             "SELECT count(*), sum(amount), count(DISTINCT label), sum(id) FILTER (WHERE ref > 3) FROM a",
             "SELECT a.label, b.amount, coalesce(c.label, 'none') FROM a LEFT JOIN b ON b.id = a.ref LEFT JOIN c ON c.id = b.ref",
             "SELECT a.ref, a.id, t.n FROM a JOIN (SELECT ref, count(*) n FROM b GROUP BY ref) t ON t.ref = a.ref",
+            "SELECT a.id, b.label, t.n FROM a JOIN b ON b.id = a.ref LEFT JOIN (SELECT ref, count(*) n FROM c GROUP BY ref) t ON t.ref = a.ref",
             "SELECT b.label, a.id, b.amount FROM b JOIN a ON a.ref = b.id WHERE b.ref > 2",
             "SELECT a.id, t.label FROM a LEFT JOIN (SELECT b.id, c.label FROM b JOIN c ON c.id = b.ref) t ON t.id = a.ref",
             "SELECT a.label, b.label FROM a LEFT JOIN b ON a.ref = b.ref AND a.amount < b.amount",
@@ -166,7 +167,7 @@ class ProjectorHostTest {
         fixture.assertViewsAreExact();
         fixture.publishCut();
         fixture.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(fixture.shards.countSubscriptions(1)).isEqualTo(FakeShards.SHARD_COUNT);
+        assertThat(fixture.shards.countSubscriptions(1)).isEqualTo(fixture.shards.shardCount());
     }
 
     private static ProjectorFixture createFixtureWithoutHistory() {

@@ -69,10 +69,7 @@ final class ViewWriter {
         loop = runtime.loop(Service.VIEW.lane());
         history = new CutHistory(cluster.latestCut().number());
         rpc = RpcEndpoint.bind(runtime.network(), Service.VIEW.addressOn(runtime.nodeId()), this::onRequest);
-        subscriber = new StreamSubscriber(
-                runtime.network(),
-                Service.VIEW.lane(),
-                () -> cluster.latestCut().number());
+        subscriber = new StreamSubscriber(runtime.network(), Service.VIEW.lane(), cluster);
         StateStore store = stores.openLatest();
         checkpointServer = new CheckpointServer(loop, store, this::canServeCheckpoint);
         replicaSet = new ReplicaSet(loop, createContext(store));

@@ -58,14 +58,12 @@ final class FakeProjector {
                 && consumer != null
                 && credit.subscriptionId() == currentId) {
             consumer.creditedBytes = Math.max(consumer.creditedBytes, credit.consumedBytes());
-        } else if (message instanceof StreamMessage.Probe probe) {
-            endpoint.send(
-                    sender,
-                    new StreamMessage.Status(
-                            probe.subscriptionId(),
-                            probe.subscriptionId() == currentId,
-                            firstRetainedCut,
-                            endPosition));
+        } else if (message instanceof StreamMessage.Probes request) {
+            List<StreamMessage.Status> statuses = request.probes().stream()
+                    .map(probe -> new StreamMessage.Status(
+                            probe.subscriptionId(), probe.subscriptionId() == currentId, firstRetainedCut, endPosition))
+                    .toList();
+            endpoint.send(sender, new StreamMessage.Statuses(statuses));
         }
         consumers.forEach(this::sendFrames);
     }

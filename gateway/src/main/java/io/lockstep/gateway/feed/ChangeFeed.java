@@ -71,10 +71,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         checkedCatalogVersion = catalog.version();
         startNanos = lane.loop().nowNanos();
         ClusterView cluster = lane.cluster();
-        subscriber = new StreamSubscriber(
-                lane.runtime().network(),
-                lane.number(),
-                () -> cluster.latestCut().number());
+        subscriber = new StreamSubscriber(lane.runtime().network(), lane.number(), cluster);
         listeners = List.of(
                 cluster.addCutListener(lane.loop(), this::deliverRows),
                 cluster.addMetadataListener(lane.loop(), this::deliverRows));

@@ -6,9 +6,11 @@ import io.lockstep.projector.operator.LookupEncoder;
 import io.lockstep.projector.operator.SpineEncoder;
 import io.lockstep.projector.operator.TopKOperator;
 import io.lockstep.projector.operator.ViewChanges;
+import io.lockstep.projector.operator.lookup.LookupDistributor;
 import io.lockstep.projector.stage.StageOutput;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.layout.IndexLayout;
+import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -17,7 +19,9 @@ import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -55,9 +59,18 @@ public final class DataflowCompiler {
 
     private List<CompiledStage> compileStages(boolean isChangeFeed) {
         List<Fragment> encoders = new ArrayList<>(List.of(encodeSpine()));
-        for (int i = 0; i < layout.lookups().size(); i++) {
-            encoders.add(encodeLookup(i));
+        Map<List<Integer>, List<Integer>> lookupsByReferenceColumns = new LinkedHashMap<>();
+        for (int index = 0; index < layout.lookups().size(); index++) {
+            IndexLayout.Lookup lookup = layout.lookups().get(index);
+            if (lookup.distribution() == IndexLayout.Distribution.REFERENCED) {
+                lookupsByReferenceColumns
+                        .computeIfAbsent(lookup.referenceColumns(), _ -> new ArrayList<>())
+                        .add(index);
+            } else {
+                encoders.add(encodeLookup(index, routeLookupRows(lookup)));
+            }
         }
+        lookupsByReferenceColumns.values().forEach(indexes -> encoders.add(encodeReferencedLookups(indexes)));
         Fragment changes = encoders.size() == 1 ? encoders.getFirst() : builder.union(encoders);
         if (partitionCount > 1) {
             changes = builder.exchange(changes, _ -> routeToViewStage(), null);
@@ -82,9 +95,8 @@ public final class DataflowCompiler {
                         new SpineEncoder(resources.context(), input.createOperator(resources), layout, viewPartition));
     }
 
-    private Fragment encodeLookup(int index) {
+    private Fragment encodeLookup(int index, RoutedRows routed) {
         IndexLayout.Lookup lookup = layout.lookups().get(index);
-        RoutedRows routed = distributeLookup(lookup);
         return new Fragment(
                 ViewChanges.TYPES,
                 null,
@@ -92,18 +104,52 @@ public final class DataflowCompiler {
                         routed.rows().createOperator(resources), index, lookup, routed.viewPartition()));
     }
 
-    private RoutedRows distributeLookup(IndexLayout.Lookup lookup) {
+    /** Encodes the lookups {@code indexes}, which have the same reference columns. */
+    private Fragment encodeReferencedLookups(List<Integer> indexes) {
+        List<IndexLayout.Lookup> lookups = Lists.transform(indexes, layout.lookups()::get);
+        int keyCount = lookups.getFirst().referenceColumns().size();
+        List<Fragment> sources = new ArrayList<>();
+        lookups.forEach(lookup -> sources.add(compileLookupRows(lookup)));
+        sources.add(compileReferences(lookups.getFirst()));
+        List<Fragment> inputs = builder.collocateAll(sources, keyCount);
+        return new Fragment(ViewChanges.TYPES, null, resources -> {
+            List<LookupDistributor.Input> encoded = new ArrayList<>();
+            for (int index : indexes) {
+                var rows = new RoutedRows(inputs.get(encoded.size()), _ -> ViewChanges.ALL_PARTITIONS);
+                encoded.add(new LookupDistributor.Input(
+                        ChangeFormat.FIRST_LOOKUP_CHANNEL + index,
+                        encodeLookup(index, rows).createOperator(resources)));
+            }
+            return new LookupDistributor(
+                    resources.context(),
+                    resources.state(),
+                    encoded,
+                    inputs.getLast().createOperator(resources),
+                    keyCount);
+        });
+    }
+
+    /** Returns the rows of {@code lookup}, of which at most one has a given key at any point of a step. */
+    private Fragment compileLookupRows(IndexLayout.Lookup lookup) {
         List<Integer> keyColumns = Plans.getOrdinals(lookup.referenceColumns().size());
         Fragment rows = plans.compile(lookup.plan());
         if (!isUniqueWithinSteps(lookup.plan(), rows.getColumns().subList(0, keyColumns.size()))) {
             rows = builder.selectTopK(rows, new TopKOperator.Window(Ints.toArray(keyColumns), List.of(), 0, 1));
         }
+        return rows;
+    }
+
+    /** Returns each row of {@code lookup} once for every view partition that stores it. */
+    private RoutedRows routeLookupRows(IndexLayout.Lookup lookup) {
+        Fragment rows = compileLookupRows(lookup);
         return switch (lookup.distribution()) {
             case REPLICATED -> new RoutedRows(rows, _ -> ViewChanges.ALL_PARTITIONS);
             case CO_PARTITIONED ->
                 new RoutedRows(rows, routeByColumn(lookup.referenceColumns().indexOf(getPartitionColumn())));
             case REFERENCED -> {
-                Fragment references = compileReferences(lookup);
+                List<Integer> keyColumns =
+                        Plans.getOrdinals(lookup.referenceColumns().size());
+                Fragment references = builder.aggregate(compileReferences(lookup), keyColumns.size() + 1, List.of());
                 Fragment joined = builder.join(
                         Plan.JoinKind.INNER,
                         new FragmentBuilder.JoinSide(builder.pairUpdates(rows, false), keyColumns),
@@ -114,7 +160,7 @@ public final class DataflowCompiler {
         };
     }
 
-    /** Returns the distinct pairs of a referenced key and a view partition that references it. */
+    /** Returns the key and the view partition of every row that references {@code lookup}. */
     private Fragment compileReferences(IndexLayout.Lookup lookup) {
         List<Integer> references = lookup.referenceColumns();
         int parentIndex = layout.findLookupOf(references.getFirst());
@@ -131,7 +177,7 @@ public final class DataflowCompiler {
             sourceColumns = Plans.getOrdinals(references.size());
         } else {
             IndexLayout.Lookup parent = layout.lookups().get(parentIndex);
-            source = distributeLookup(parent);
+            source = routeLookupRows(parent);
             int shift = parent.referenceColumns().size() - layout.getLookupOffset(parentIndex);
             sourceColumns = Lists.transform(references, column -> column + shift);
         }
@@ -139,7 +185,7 @@ public final class DataflowCompiler {
         List<Expression> pair = Stream.concat(sourceColumns.stream(), Stream.of(rows.columnCount() - 1))
                 .map(rows::getColumn)
                 .toList();
-        return builder.aggregate(builder.project(rows, pair), pair.size(), List.of());
+        return builder.project(rows, pair);
     }
 
     /**

@@ -143,7 +143,7 @@ final class FragmentBuilder {
     }
 
     Fragment join(Plan.JoinKind kind, JoinSide left, JoinSide right, Expression residual) {
-        List<Integer> keyIndexes = choosePartitionKeys(left, right);
+        List<Integer> keyIndexes = choosePartitionKeys(List.of(left, right));
         List<Integer> leftColumns =
                 keyIndexes.stream().map(left.keyColumns()::get).toList();
         Fragment leftRows = partitionBy(left.rows(), leftColumns);
@@ -165,6 +165,13 @@ final class FragmentBuilder {
                         predicate));
     }
 
+    /** Brings the rows of all {@code inputs} that are equal in their first {@code keyCount} columns to one partition. */
+    List<Fragment> collocateAll(List<Fragment> inputs, int keyCount) {
+        List<Integer> keyColumns =
+                choosePartitionKeys(Lists.transform(inputs, rows -> new JoinSide(rows, Plans.getOrdinals(keyCount))));
+        return inputs.stream().map(input -> partitionBy(input, keyColumns)).toList();
+    }
+
     /** Finishes the stage of {@code input}, and returns its rows as they arrive in the next stage. */
     Fragment exchange(
             Fragment input, IntFunction<StageOutput.Routing> routing, @Nullable List<Integer> partitionColumns) {
@@ -175,14 +182,14 @@ final class FragmentBuilder {
     }
 
     /** Prefers the keys by which one side is partitioned already, which saves its exchange. */
-    private static List<Integer> choosePartitionKeys(JoinSide left, JoinSide right) {
-        for (JoinSide side : List.of(left, right)) {
+    private static List<Integer> choosePartitionKeys(List<JoinSide> sides) {
+        for (JoinSide side : sides) {
             List<Integer> columns = side.rows().partitionColumns();
             if (columns != null && !columns.isEmpty() && side.keyColumns().containsAll(columns)) {
                 return columns.stream().map(side.keyColumns()::indexOf).toList();
             }
         }
-        return Plans.getOrdinals(left.keyColumns().size());
+        return Plans.getOrdinals(sides.getFirst().keyColumns().size());
     }
 
     private static JoinOperator.Input createJoinInput(JoinSide side, Operator operator, boolean isPreserved) {

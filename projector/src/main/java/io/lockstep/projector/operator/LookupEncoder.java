@@ -13,8 +13,6 @@ import java.util.function.ToIntFunction;
 
 /** Encodes the changes of a lookup as {@link ViewChanges}. Its input never holds two rows for one key and partition. */
 public final class LookupEncoder extends UpdatePairingOperator {
-    private static final byte[] NO_VALUE = {};
-
     private final int keyCount;
     private final int columnCount;
     private final ToIntFunction<Object[]> viewPartition;
@@ -61,7 +59,10 @@ public final class LookupEncoder extends UpdatePairingOperator {
         checkState(Math.abs(weight) == 1, "a row of the lookup on channel %s has weight %s", channel, weight);
         enqueue(
                 ViewChanges.create(
-                        viewPartition.applyAsInt(row), channel, key, weight > 0 ? encodeValue(row) : NO_VALUE),
+                        viewPartition.applyAsInt(row),
+                        channel,
+                        key,
+                        weight > 0 ? encodeValue(row) : ViewChanges.NO_VALUE),
                 weight);
     }
 

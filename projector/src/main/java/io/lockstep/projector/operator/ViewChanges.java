@@ -11,9 +11,12 @@ public final class ViewChanges {
     public static final ImmutableList<SqlType> TYPES =
             ImmutableList.of(SqlType.INTEGER, SqlType.INTEGER, SqlType.BYTEA, SqlType.BYTEA);
 
+    /** The value of a deletion from a lookup. */
+    public static final byte[] NO_VALUE = {};
+
     private ViewChanges() {}
 
-    static Object[] create(int viewPartition, int channel, byte[] key, byte[] value) {
+    public static Object[] create(int viewPartition, int channel, byte[] key, byte[] value) {
         return new Object[] {(long) viewPartition, (long) channel, key, value};
     }
 
@@ -21,8 +24,15 @@ public final class ViewChanges {
         return ((Long) change[0]).intValue();
     }
 
+    public static byte[] getKey(Object[] change) {
+        return (byte[]) change[2];
+    }
+
+    public static byte[] getValue(Object[] change) {
+        return (byte[]) change[3];
+    }
+
     public static void write(ByteWriter payload, Object[] change, long weight) {
-        ChangeFormat.writeChange(
-                payload, ((Long) change[1]).intValue(), (byte[]) change[2], (byte[]) change[3], weight);
+        ChangeFormat.writeChange(payload, ((Long) change[1]).intValue(), getKey(change), getValue(change), weight);
     }
 }

@@ -58,7 +58,7 @@ public final class StreamPublisher {
     public void onMessage(Address subscriber, StreamMessage message) {
         switch (message) {
             case StreamMessage.Subscribe subscribe -> onSubscribe(subscriber, subscribe);
-            case StreamMessage.Probe probe -> onProbe(subscriber, probe);
+            case StreamMessage.Probes(List<StreamMessage.Probe> probes) -> onProbes(subscriber, probes);
             case StreamMessage.Unsubscribe(StreamId streamId, long subscriptionId) ->
                 removeSenders(streamId, subscriber, subscriptionId);
             case StreamMessage.Credit(StreamId streamId, long subscriptionId, long consumedBytes) -> {
@@ -68,13 +68,17 @@ public final class StreamPublisher {
                     markReady(requireNonNull(publications.get(streamId)));
                 }
             }
-            case StreamMessage.Frames _, StreamMessage.Status _ ->
+            case StreamMessage.Frames _, StreamMessage.Statuses _ ->
                 throw new IllegalArgumentException("unexpected " + message.getClass() + " from " + subscriber);
         }
     }
 
-    /** Sends what the windows allow, with one message for all streams to one subscriber. */
-    public void sendFrames() {
+    public boolean mayHaveFramesToSend() {
+        return !readyPublications.isEmpty();
+    }
+
+    /** Sends what the windows allow, with one message for all streams to a subscriber. Returns the recipient count. */
+    public int sendFrames() {
         for (Publication publication : readyPublications) {
             publication.isReady = false;
             try {
@@ -84,8 +88,10 @@ public final class StreamPublisher {
             }
         }
         readyPublications.clear();
+        int recipientCount = pendingMessages.size();
         pendingMessages.forEach(this::send);
         pendingMessages.clear();
+        return recipientCount;
     }
 
     /** Removes subscribers that stopped probing. */
@@ -147,20 +153,26 @@ public final class StreamPublisher {
         }
     }
 
-    private void onProbe(Address subscriber, StreamMessage.Probe probe) {
-        Publication publication = publications.get(probe.streamId());
-        if (publication == null) {
-            return;
+    private void onProbes(Address subscriber, List<StreamMessage.Probe> probes) {
+        List<StreamMessage.Status> statuses = new ArrayList<>(probes.size());
+        for (StreamMessage.Probe probe : probes) {
+            Publication publication = publications.get(probe.streamId());
+            if (publication != null) {
+                statuses.add(answerProbe(subscriber, probe, publication.log));
+            }
         }
+        if (!statuses.isEmpty()) {
+            endpoint.send(subscriber, new StreamMessage.Statuses(statuses));
+        }
+    }
+
+    private StreamMessage.Status answerProbe(Address subscriber, StreamMessage.Probe probe, OutputLog log) {
         Sender sender = findSender(probe.streamId(), subscriber, probe.subscriptionId());
         if (sender != null) {
             sender.lastContactNanos = endpoint.loop().nowNanos();
         }
-        OutputLog log = publication.log;
-        endpoint.send(
-                subscriber,
-                new StreamMessage.Status(
-                        probe.subscriptionId(), sender != null, log.firstRetainedCut(), log.endPosition()));
+        return new StreamMessage.Status(
+                probe.subscriptionId(), sender != null, log.firstRetainedCut(), log.endPosition());
     }
 
     private void removeSenders(StreamId streamId, Address subscriber, long maxSubscriptionId) {

@@ -27,6 +27,7 @@ public final class StageOutput {
     private final Routing routing;
     private final StreamPublisher publisher;
     private final OutputLog[] logs;
+    private final ByteWriter rowBuffer = new ByteWriter();
     private long unwrittenBytes;
 
     StageOutput(
@@ -58,7 +59,10 @@ public final class StageOutput {
             if (stageId.stage() == StreamId.VIEW_STAGE) {
                 ViewChanges.write(payload, row, weight);
             } else {
-                ChangeFormat.writeChange(payload, ChangeFormat.SPINE_CHANNEL, NO_KEY, RowCodec.encode(row), weight);
+                rowBuffer.reset();
+                RowCodec.write(rowBuffer, row);
+                ChangeFormat.writeChange(
+                        payload, ChangeFormat.SPINE_CHANNEL, NO_KEY, rowBuffer.array(), rowBuffer.size(), weight);
             }
             unwrittenBytes += payload.size() - previousSize;
             logs[i].endChange();

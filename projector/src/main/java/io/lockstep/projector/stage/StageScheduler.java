@@ -1,6 +1,5 @@
 package io.lockstep.projector.stage;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
@@ -24,10 +23,6 @@ public final class StageScheduler {
 
     private static final long MAX_BUILD_PAUSE_NANOS = MILLISECONDS.toNanos(5);
 
-    private static final int UNBATCHED_SUBSCRIBER_COUNT = 4;
-    private static final long SEND_INTERVAL_PER_SUBSCRIBER_NANOS = MICROSECONDS.toNanos(300);
-    private static final long MAX_SEND_INTERVAL_NANOS = MILLISECONDS.toNanos(8);
-
     private final EventLoop loop;
     private final LongSupplier latestCut;
     private final StateCache cache;
@@ -36,9 +31,10 @@ public final class StageScheduler {
     private final ArrayDeque<Stage> waitingStages = new ArrayDeque<>();
     private final ArrayDeque<Stage> backloggedStages = new ArrayDeque<>();
     private final Set<Stage> wokenStages = new HashSet<>();
+    private final SendPacer sendPacer;
     private int stageCount;
     private int openStepCount;
-    private long lastSendNanos;
+    private boolean isSendScheduled;
     private boolean areAllStagesWoken;
     private boolean isRoundScheduled;
     private boolean isBacklogScheduled;
@@ -55,7 +51,7 @@ public final class StageScheduler {
         this.cache = cache;
         this.publisher = publisher;
         this.dirtyBudgetBytes = dirtyBudgetBytes;
-        lastSendNanos = loop.nowNanos();
+        sendPacer = new SendPacer(loop.nowNanos());
     }
 
     /** Runs the waiting stages and sends their frames, once, after the events of this loop iteration. */
@@ -109,6 +105,9 @@ public final class StageScheduler {
 
     private void runWaitingStages() {
         isRoundScheduled = false;
+        if (backloggedStages.isEmpty()) {
+            sendPacer.startBatch(loop.nowNanos(), publisher.subscriberCount());
+        }
         boolean runsAllStages = areAllStagesWoken;
         areAllStagesWoken = false;
         for (int remaining = waitingStages.size(); remaining > 0; remaining--) {
@@ -141,15 +140,21 @@ public final class StageScheduler {
         (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
     }
 
-    /** A send costs a socket write per subscriber, so a node with many of them batches the output of several slices. */
     private void sendFramesIfDue() {
-        long intervalNanos = Math.min(
-                (publisher.subscriberCount() - UNBATCHED_SUBSCRIBER_COUNT) * SEND_INTERVAL_PER_SUBSCRIBER_NANOS,
-                MAX_SEND_INTERVAL_NANOS);
+        if (!publisher.mayHaveFramesToSend()) {
+            return;
+        }
         long nowNanos = loop.nowNanos();
-        if (backloggedStages.isEmpty() || nowNanos - lastSendNanos >= intervalNanos) {
-            lastSendNanos = nowNanos;
-            publisher.sendFrames();
+        long delayNanos = sendPacer.computeDelayNanos(nowNanos, !backloggedStages.isEmpty());
+        if (delayNanos <= 0) {
+            sendPacer.recordSend(nowNanos, publisher.sendFrames());
+            sendPacer.startBatch(nowNanos, publisher.subscriberCount());
+        } else if (backloggedStages.isEmpty() && !isSendScheduled) {
+            isSendScheduled = true;
+            loop.schedule(delayNanos, () -> {
+                isSendScheduled = false;
+                scheduleRound();
+            });
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.List;
  * @param keys the index order; the first key selects the view partition
  * @param flat whether lookup joins are forbidden
  * @param startCut the cut of the initial table scan
+ * @param compilerVersion the {@link #COMPILER_VERSION} of the release that started the dataflow
  */
 public record DataflowDefinition(
         long id,
@@ -26,9 +27,43 @@ public record DataflowDefinition(
         boolean flat,
         Cut startCut,
         int projectorPartitions,
-        int viewPartitions) {
+        int viewPartitions,
+        int compilerVersion) {
+    /** Increases when the same definition compiles to other operators, and so to other state and frames. */
+    public static final int COMPILER_VERSION = 1;
+
     /** Marks a dataflow without view replicas, whose output a gateway streams to one session. */
     public static final int CHANGE_FEED_INDEX_ID = 0;
+
+    public DataflowDefinition(
+            long id,
+            int relationId,
+            String relationName,
+            int indexId,
+            Plan plan,
+            List<SortKey> keys,
+            boolean flat,
+            Cut startCut,
+            int projectorPartitions,
+            int viewPartitions) {
+        this(
+                id,
+                relationId,
+                relationName,
+                indexId,
+                plan,
+                keys,
+                flat,
+                startCut,
+                projectorPartitions,
+                viewPartitions,
+                COMPILER_VERSION);
+    }
+
+    /** Returns whether this release cannot continue the dataflow. Version 1 changed the lookups of partitioned views. */
+    public boolean needsRebuild() {
+        return compilerVersion < COMPILER_VERSION && viewPartitions > 1;
+    }
 
     public boolean isChangeFeed() {
         return indexId == CHANGE_FEED_INDEX_ID;

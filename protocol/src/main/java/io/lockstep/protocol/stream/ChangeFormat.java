@@ -29,9 +29,16 @@ public final class ChangeFormat {
     private ChangeFormat() {}
 
     public static void writeChange(ByteWriter payload, int channel, byte[] key, byte[] value, long weight) {
+        writeChange(payload, channel, key, value, value.length, weight);
+    }
+
+    /** Writes a change whose value is the first {@code valueLength} bytes of {@code value}. */
+    public static void writeChange(
+            ByteWriter payload, int channel, byte[] key, byte[] value, int valueLength, long weight) {
         payload.writeVarInt(channel);
         payload.writeLengthPrefixed(key);
-        payload.writeLengthPrefixed(value);
+        payload.writeVarInt(valueLength);
+        payload.writeBytes(value, 0, valueLength);
         payload.writeSignedVarLong(weight);
     }
 }

@@ -19,10 +19,14 @@ public sealed interface StreamMessage extends Message {
     /** The frames of all streams to one subscriber; frame i belongs to {@code subscriptionIds[i]}. */
     record Frames(long[] subscriptionIds, List<Frame> frames) implements StreamMessage {}
 
-    /** Asks a producer replica for its {@link Status}. A replica that does not run the stream does not reply. */
-    record Probe(StreamId streamId, long subscriptionId) implements StreamMessage {}
+    /** Asks a producer replica for the {@link Status} of streams, and keeps their subscriptions alive. */
+    record Probes(List<Probe> probes) implements StreamMessage {}
+
+    record Probe(StreamId streamId, long subscriptionId) {}
+
+    /** Answers the {@link Probes} of the streams that the replica runs. */
+    record Statuses(List<Status> statuses) implements StreamMessage {}
 
     /** The replica can serve from the start of {@code firstRetainedCut} up to {@code endPosition}, exclusive. */
-    record Status(long subscriptionId, boolean isSubscribed, long firstRetainedCut, StreamPosition endPosition)
-            implements StreamMessage {}
+    record Status(long subscriptionId, boolean isSubscribed, long firstRetainedCut, StreamPosition endPosition) {}
 }

@@ -2,14 +2,19 @@ package io.lockstep.protocol.stream;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.Network;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Consumes streams on one event loop. The frames of all its subscriptions from one node share a message. */
@@ -29,17 +34,21 @@ public final class StreamSubscriber {
     }
 
     private final Endpoint endpoint;
-    private final LongSupplier latestCut;
+    private final ClusterView cluster;
     private final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2LongOpenHashMap lastFrameTicks = new Int2LongOpenHashMap();
+    private final Map<Integer, List<StreamMessage.Probe>> unsentProbes = new TreeMap<>();
+    private final ProducerSelector producers;
     private long tickCount;
     private long lastSubscriptionId;
     private boolean isTickScheduled;
 
-    /** Binds an endpoint on {@code lane}. {@code latestCut} distinguishes a stalled producer from an idle cluster. */
-    public StreamSubscriber(Network network, int lane, LongSupplier latestCut) {
-        this.latestCut = latestCut;
+    /** Binds an endpoint on {@code lane}. */
+    public StreamSubscriber(Network network, int lane, ClusterView cluster) {
+        this.cluster = cluster;
         endpoint = network.bindEphemeral(lane, this::onMessage);
+        producers = new ProducerSelector(
+                endpoint.address().nodeId(), endpoint.loop().random());
     }
 
     /**
@@ -71,8 +80,27 @@ public final class StreamSubscriber {
         return endpoint;
     }
 
+    ProducerSelector producers() {
+        return producers;
+    }
+
+    long tickCount() {
+        return tickCount;
+    }
+
+    /** Sends {@code probe} at the end of the current tick, in one message with the other probes of {@code nodeId}. */
+    void enqueueProbe(int nodeId, StreamMessage.Probe probe) {
+        unsentProbes.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(probe);
+    }
+
     long getLatestCut() {
-        return latestCut.getAsLong();
+        return cluster.latestCut().number();
+    }
+
+    /** Returns whether {@code nodeId} is another node that has not caught up, and so would pass its delays on. */
+    boolean isRecoveringPeer(int nodeId) {
+        ClusterNode node = cluster.metadata().nodes().get(nodeId);
+        return nodeId != endpoint.address().nodeId() && node != null && node.liveness() != ClusterNode.Liveness.UP;
     }
 
     /** Returns how many ticks ago {@code nodeId} last sent a frame of any stream. */
@@ -98,10 +126,12 @@ public final class StreamSubscriber {
                     subscription.onFrame(frames.get(i));
                 }
             }
-        } else if (message instanceof StreamMessage.Status status) {
-            Subscription subscription = subscriptions.get(status.subscriptionId());
-            if (subscription != null) {
-                subscription.onStatus(sender.nodeId(), status);
+        } else if (message instanceof StreamMessage.Statuses(List<StreamMessage.Status> statuses)) {
+            for (StreamMessage.Status status : statuses) {
+                Subscription subscription = subscriptions.get(status.subscriptionId());
+                if (subscription != null) {
+                    subscription.onStatus(sender.nodeId(), status);
+                }
             }
         }
     }
@@ -115,6 +145,10 @@ public final class StreamSubscriber {
             isTickScheduled = false;
             tickCount++;
             List.copyOf(subscriptions.values()).forEach(Subscription::onTick);
+            unsentProbes.forEach((nodeId, probes) ->
+                    endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));
+            unsentProbes.clear();
+            producers.onTick();
             scheduleTick();
         });
     }

@@ -9,15 +9,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers each frame of one stream exactly once and in order. It resubscribes on a gap. When the stream stalls, it
- * probes all producer replicas and moves to one that has the next frame.
+ * Delivers each frame of one stream exactly once and in order. It resubscribes on a gap. When the stream stalls or lags,
+ * it probes the producer replicas and moves to one that is further ahead.
  */
 public final class Subscription {
     private static final int NO_NODE = -1;
     private static final int STALLED_PROBE_TICKS = 2;
     private static final int BUSY_PROBE_TICKS = 10;
     private static final int PERIODIC_PROBE_TICKS = 40;
-    private static final int MAX_PRODUCER_LAG_CUTS = 100;
+    /** Less than this can be in transit or held back by the producer's batching. */
+    private static final int MIN_PRODUCER_LAG_CUTS = 3;
+
+    /** A replica must be ahead in two probes within this time, so that one pause of the producer moves nothing. */
+    private static final int OUTRUN_CONFIRMATION_TICKS = 3 * BUSY_PROBE_TICKS / 2;
 
     /** Gives a restarting replica time to answer before the position is declared lost. */
     private static final int NOT_RETAINED_TIMEOUT_TICKS = 100;
@@ -37,7 +41,7 @@ public final class Subscription {
     private long receivedBytes;
     private long creditedBytes;
     private int stalledTicks;
-    private int ticksSinceProbe;
+    private long outrunDeadlineTick;
     private int notRetainedTicks;
     private boolean isClosed;
 
@@ -115,13 +119,29 @@ public final class Subscription {
                 stalledTicks >= getStallTimeoutTicks() && status.endPosition().compareTo(position) > 0;
         boolean shouldSubscribe = nodeId == producerNodeId
                 ? !status.isSubscribed()
-                : nodeId == choosePreferredProducer() && status.endPosition().compareTo(probedPosition) >= 0;
-        boolean outrunsProducer = nodeId != producerNodeId
-                && frames.isEmpty()
-                && status.endPosition().cut() - position.cut() > MAX_PRODUCER_LAG_CUTS;
-        if (endsStall || outrunsProducer || shouldSubscribe) {
+                : nodeId == choosePreferredProducer()
+                        && !subscriber.isRecoveringPeer(nodeId)
+                        && status.endPosition().compareTo(probedPosition) >= 0;
+        if (confirmOutrun(nodeId, status) || endsStall || shouldSubscribe) {
             subscribeTo(nodeId);
         }
+    }
+
+    /** Records whether {@code nodeId} is far ahead of the producer, and returns true if the last probe agreed. */
+    private boolean confirmOutrun(int nodeId, StreamMessage.Status status) {
+        if (nodeId == producerNodeId || !isWaitingFarBehind(status.endPosition().cut())) {
+            return false;
+        }
+        boolean isConfirmed = subscriber.tickCount() < outrunDeadlineTick;
+        outrunDeadlineTick = isConfirmed ? 0 : subscriber.tickCount() + OUTRUN_CONFIRMATION_TICKS;
+        if (isConfirmed) {
+            subscriber.producers().recordOutrun(producerNodeId, nodeId);
+        }
+        return isConfirmed;
+    }
+
+    private boolean isWaitingFarBehind(long nextCut) {
+        return frames.isEmpty() && nextCut - position.cut() >= MIN_PRODUCER_LAG_CUTS;
     }
 
     void onTick() {
@@ -137,11 +157,23 @@ public final class Subscription {
             return;
         }
         stalledTicks = frames.isEmpty() && position.cut() <= subscriber.getLatestCut() ? stalledTicks + 1 : 0;
-        if (++ticksSinceProbe
-                >= (stalledTicks >= getStallTimeoutTicks() ? getStallTimeoutTicks() : PERIODIC_PROBE_TICKS)) {
-            ticksSinceProbe = 0;
-            probedPosition = position;
-            producerNodeIds.get().forEach(nodeId -> send(nodeId, new StreamMessage.Probe(streamId, subscriptionId)));
+        // All subscriptions count the same ticks, so their probes of one node share a message.
+        int stallTimeoutTicks = getStallTimeoutTicks();
+        if (subscriber.tickCount() % (stalledTicks >= stallTimeoutTicks ? stallTimeoutTicks : PERIODIC_PROBE_TICKS)
+                == 0) {
+            probeReplicasExcept(NO_NODE);
+        } else if (subscriber.tickCount() % BUSY_PROBE_TICKS == 0
+                && isWaitingFarBehind(subscriber.getLatestCut() + 1)) {
+            probeReplicasExcept(producerNodeId);
+        }
+    }
+
+    private void probeReplicasExcept(int excludedNodeId) {
+        probedPosition = position;
+        for (int nodeId : producerNodeIds.get()) {
+            if (nodeId != excludedNodeId) {
+                subscriber.enqueueProbe(nodeId, new StreamMessage.Probe(streamId, subscriptionId));
+            }
         }
     }
 
@@ -159,11 +191,7 @@ public final class Subscription {
 
     private int choosePreferredProducer() {
         List<Integer> nodeIds = producerNodeIds.get();
-        int localNodeId = subscriber.endpoint().address().nodeId();
-        if (nodeIds.isEmpty()) {
-            return NO_NODE;
-        }
-        return nodeIds.contains(localNodeId) ? localNodeId : nodeIds.get(localNodeId % nodeIds.size());
+        return nodeIds.isEmpty() ? NO_NODE : subscriber.producers().chooseProducer(nodeIds);
     }
 
     private void subscribeTo(int nodeId) {
