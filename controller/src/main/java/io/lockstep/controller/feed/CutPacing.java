@@ -14,9 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CutPacing {
     private static final long NANOS_PER_ENTRY = MICROSECONDS.toNanos(500);
-    private static final long SMALL_CLUSTER_MAX_NANOS = MILLISECONDS.toNanos(5);
-    private static final long LARGE_CLUSTER_MAX_NANOS = MILLISECONDS.toNanos(25);
-    private static final long NANOS_PER_NODE = MICROSECONDS.toNanos(250);
+    
 
     private CutPacing() {}
 
@@ -28,7 +26,7 @@ public final class CutPacing {
         }
         int configuredMillis = metadata.settings().cutIntervalMillis();
         long maxNanos = configuredMillis == ClusterSettings.AUTOMATIC
-                ? Math.clamp(metadata.nodes().size() * NANOS_PER_NODE, SMALL_CLUSTER_MAX_NANOS, LARGE_CLUSTER_MAX_NANOS)
+                ? metadata.getDefaultCutIntervalNanos()
                 : MILLISECONDS.toNanos(configuredMillis);
         return Math.min(entryCount * NANOS_PER_ENTRY, maxNanos);
     }

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * exact at its cut, so any read whose minimum cut it reaches may use it; the age limit only bounds staleness.
  */
 final class SharedReads {
-    private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(20);
-    /** After this age one read fetches a new result, while the others keep using the old one. */
-    private static final long REFRESH_AGE_NANOS = MILLISECONDS.toNanos(5);
+    /** After one cut interval one read fetches a new result. The others keep using the old one up to this age. */
+private static final int MAX_AGE_CUT_INTERVALS = 4;
+
+private static final long DEADLINE_TOLERANCE_NANOS = MILLISECONDS.toNanos(20);
 
     private static final int SLOT_COUNT = 256;
     private static final int MAX_RESULT_BYTES = 16 << 10;
@@ -55,7 +56,7 @@ final class SharedReads {
         }
         result.isHot = true;
         long ageNanos = router.loop.nowNanos() - result.receivedNanos;
-        if (ageNanos > MAX_AGE_NANOS || (ageNanos > REFRESH_AGE_NANOS && !result.isRefreshing)) {
+        if (ageNanos > getMaxAgeNanos() || (ageNanos > getRefreshAgeNanos() && !result.isRefreshing)) {
             result.isRefreshing = true;
             return null;
         }
@@ -64,10 +65,15 @@ final class SharedReads {
 
     Cancellable read(ViewQuery query, long timeoutNanos, ReadCallback callback) {
         int slot = getSlot(query);
-        CoalescedRead read = latestReads[slot];
-        if (read == null || !read.canServe(query, router.loop.nowNanos() + timeoutNanos, MAX_AGE_NANOS)) {
+        Result cached = results[slot];
+if (cached != null && query.request().isExactCut() && cached.page.cut() == query.request().cut()
+ && router.loop.nowNanos() - cached.receivedNanos <= getMaxAgeNanos() && cached.query.hasSameRows(query)) {
+return router.loop.schedule(0, () -> callback.onPage(cached.page));
+}
+CoalescedRead read = latestReads[slot];
+        if (read == null || !read.canServe(query, router.loop.nowNanos() + timeoutNanos, DEADLINE_TOLERANCE_NANOS)) {
             read = new CoalescedRead(router, query, timeoutNanos, page -> {
-                if (!query.request().isExactCut() && page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
+                if (page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
                     storeResult(new Result(query, page, router.loop.nowNanos()));
                 }
             });
@@ -80,14 +86,30 @@ final class SharedReads {
         int slot = getSlot(result.query);
         Result previous = results[slot];
         if (previous != null && previous.query.hasSameRows(result.query)) {
-            result.isHot = previous.isHot;
-        } else if (previous != null
-                && previous.isHot
-                && result.receivedNanos - previous.receivedNanos < MAX_AGE_NANOS) {
-            return;
-        }
-        results[slot] = result;
-    }
+result.isHot = previous.isHot;
+}
+if (mayReplace(previous, result)) {
+results[slot] = result;
+}
+}
+
+/** A result at an exact cut may be arbitrarily old, so it replaces only an older result of the same rows. */
+private boolean mayReplace(@Nullable Result previous, Result result) {
+boolean isExactCut = result.query.request().isExactCut();
+if (previous != null && previous.query.hasSameRows(result.query)) {
+return !isExactCut || result.page.cut() > previous.page.cut();
+}
+return !isExactCut && (previous == null || !previous.isHot || result.receivedNanos - previous.receivedNanos >= getMaxAgeNanos());
+}
+
+/** More frequent refreshes would fetch the same cut again, and hundreds of gateways would overload the owners. */
+private long getRefreshAgeNanos() {
+return router.cluster.metadata().getDefaultCutIntervalNanos();
+}
+
+private long getMaxAgeNanos() {
+return MAX_AGE_CUT_INTERVALS * getRefreshAgeNanos();
+}
 
     private static int getSlot(ViewQuery query) {
         return Math.floorMod(
