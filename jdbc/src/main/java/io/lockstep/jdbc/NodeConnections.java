@@ -20,7 +20,8 @@ import org.postgresql.core.BaseConnection;
 
 /**
  * The physical connections behind one JDBC connection. The <em>primary</em> one holds transactions and session state;
- * the others run only routed statements.
+ * the others are in auto-commit mode and run only routed statements. The primary is the <em>home</em> connection, except
+ * from the start of a routed transaction until the next statement after it.
  */
 final class NodeConnections {
     private static final Pattern UNAVAILABLE_STATES = Pattern.compile("08...|57P0.|53300");
@@ -32,15 +33,22 @@ final class NodeConnections {
     private final Map<HostAndPort, NodeConnection> connections = new ConcurrentHashMap<>();
 
     private final Map<List<Object>, Invocation> settings = new LinkedHashMap<>();
+    private final int replicaOffset = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     private volatile NodeConnection primary;
     private volatile boolean isClosed;
+    private NodeConnection home;
     private boolean hasSessionState;
+    private boolean isAutoCommit = true;
+
+    /** How many objects are bound to the primary's socket, and would miss a transaction on another one. */
+    private int pinCount;
 
     NodeConnections(Topology topology, Properties properties, AtomicReference<SessionToken> token) throws SQLException {
         this.topology = topology;
         this.properties = properties;
         this.token = token;
-        primary = connectToAny();
+        home = connectToAny();
+        primary = home;
     }
 
     NodeConnection getPrimary() {
@@ -49,7 +57,36 @@ final class NodeConnections {
 
     /** Returns whether a statement would behave the same on a connection to another node. */
     boolean canRoute() throws SQLException {
-        return !hasSessionState && primary.connection.getAutoCommit() && !primary.isInTransaction();
+        return !hasSessionState && (primary.connection.getAutoCommit() || pinCount == 0) && !primary.isInTransaction();
+    }
+
+    boolean hasSessionState() {
+        return hasSessionState;
+    }
+
+    boolean isAutoCommit() {
+        return isAutoCommit;
+    }
+
+    void setAutoCommit(boolean value) throws SQLException {
+        primary.connection.setAutoCommit(value);
+        isAutoCommit = value;
+        // Enabling auto-commit commits the open transaction.
+        primary.collectToken();
+    }
+
+    void changePinCount(int difference) {
+        pinCount += difference;
+    }
+
+    /** Moves the primary to one of {@code nodeIds}, or else home, unless it is pinned. Requires {@link #canRoute}. */
+    void movePrimary(List<Integer> nodeIds) throws SQLException {
+        NodeConnection target = selectConnection(nodeIds, home);
+        if (pinCount == 0 && !target.equals(primary)) {
+            target.connection.setAutoCommit(isAutoCommit);
+            primary.connection.setAutoCommit(true);
+            primary = target;
+        }
     }
 
     /** Records that SQL may have changed the primary's session in a way that the driver cannot repeat elsewhere. */
@@ -58,21 +95,15 @@ final class NodeConnections {
         primary.forgetSentTokens();
     }
 
-    /** Returns a connection to one of {@code nodeIds}, preferably an open one, or else the primary. */
-    NodeConnection selectConnection(List<Integer> nodeIds) {
-        List<HostAndPort> addresses = topology.findHealthyAddresses(nodeIds);
-        if (addresses.isEmpty() || addresses.contains(primary.address)) {
-            return primary;
-        }
-        HostAndPort address = addresses.stream()
-                .filter(connections::containsKey)
-                .findFirst()
-                .orElseGet(() -> addresses.get(ThreadLocalRandom.current().nextInt(addresses.size())));
+    /** Returns a connection to one of {@code nodeIds}, or else {@code fallback}. */
+    NodeConnection selectConnection(List<Integer> nodeIds, NodeConnection fallback) {
+        HostAndPort address =
+                topology.chooseAddress(nodeIds, fallback.address, replicaOffset).orElse(fallback.address);
         try {
             return connect(address);
         } catch (SQLException failure) {
             topology.markFailed(address);
-            return primary;
+            return fallback;
         }
     }
 
@@ -83,8 +114,12 @@ final class NodeConnections {
         }
         topology.markFailed(broken.address);
         connections.remove(broken.address, broken);
+        if (broken.equals(home)) {
+            home = connectToAny();
+        }
         if (broken.equals(primary)) {
-            primary = connectToAny();
+            home.connection.setAutoCommit(isAutoCommit);
+            primary = home;
         }
         return true;
     }

@@ -3,6 +3,8 @@ package io.lockstep.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
@@ -47,10 +49,14 @@ record Route(
                 new Route(Integer.parseInt(words.get(1)), nodeIds, words.get(0).equals("view") ? new HotKeys() : null));
     }
 
-    /** Returns the nodes that own {@code key}, or none if the key is hot or of a type that the driver does not route. */
+    boolean readsView() {
+        return hotKeys != null;
+    }
+
+    /** Returns the owners of {@code key}; all nodes if it is hot; or none if the driver does not route its type. */
     List<Integer> selectNodes(@Nullable Object key) {
         if (hotKeys != null && hotKeys.recordRead(key)) {
-            return List.of();
+            return ImmutableList.copyOf(Iterables.concat(nodeIds));
         }
         ByteArrayDataOutput encoded = ByteStreams.newDataOutput();
         if (key instanceof Long || key instanceof Integer || key instanceof Short) {

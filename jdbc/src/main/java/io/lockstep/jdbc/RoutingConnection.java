@@ -31,13 +31,16 @@ final class RoutingConnection extends AbstractInvocationHandler {
                         method.getReturnType(), new RoutingStatement((Connection) proxy, connections, topology, call));
             }
             case "close", "abort" -> connections.closeAll(call);
+            case "setAutoCommit" -> connections.setAutoCommit(Boolean.TRUE.equals(arguments[0]));
+            case "unwrap" -> {
+                connections.changePinCount(1);
+                return callPrimary(call);
+            }
             default -> {
                 if (!call.getName().startsWith("set") || method.getReturnType() != void.class) {
                     return callPrimary(call);
                 }
                 connections.applySetting(call);
-                // Enabling auto-commit commits the open transaction.
-                connections.getPrimary().collectToken();
             }
         }
         return null;

@@ -1,12 +1,13 @@
 package io.lockstep.jdbc;
 
 import com.google.common.reflect.AbstractInvocationHandler;
+import io.lockstep.jdbc.balancing.NodeLatency;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
             "clearWarnings",
             "cancel");
     private static final Pattern SINGLE_SELECT = Pattern.compile("\\s*select\\b[^;]*;?\\s*", Pattern.CASE_INSENSITIVE);
-    private static final int MAX_READ_ATTEMPTS = 3;
+    private static final int MAX_ATTEMPTS = 3;
 
     private final Connection owner;
     private final NodeConnections connections;
@@ -42,7 +43,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
     /** The statement of the last execution. Another thread may cancel it. */
     private volatile Statement current;
 
-    private boolean hasBatch;
+    private boolean pinsPrimary;
+    private boolean isUnwrapped;
 
     RoutingStatement(Connection owner, NodeConnections connections, Topology topology, Invocation creation)
             throws SQLException {
@@ -53,6 +55,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
         baseNode = connections.getPrimary();
         base = recording.createOn(baseNode.connection);
         current = base;
+        setPinned(!recording.isRepeatable() || recording.isUpdatable());
     }
 
     @Override
@@ -64,6 +67,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
             return call.applyTo(current);
         }
         if (name.equals("close") || base.isClosed()) {
+            setPinned(false);
             switchTo(base);
             return call.applyTo(base);
         }
@@ -71,56 +75,111 @@ final class RoutingStatement extends AbstractInvocationHandler {
             return owner;
         }
         followPrimary();
-        if (name.endsWith("Batch")) {
-            hasBatch = name.equals("addBatch");
-        }
         if (name.startsWith("execute")) {
-            return execute(call);
+            return name.endsWith("Batch") ? executeBatch(call) : execute(call);
         }
         if (name.equals("addBatch") && arguments.length > 0) {
             detectSessionState(String.valueOf(arguments[0]));
         }
+        if (name.equals("unwrap")) {
+            isUnwrapped = true;
+        }
         Object result = call.applyTo(base);
-        recording.record(call);
+        recordCall(call);
         return result;
     }
 
-    /** Moves to the new primary connection after a failover. A statement that cannot move fails on the old one. */
+    private void recordCall(Invocation call) {
+        recording.record(call);
+        setPinned(isUnwrapped || !recording.isRepeatable() || recording.isUpdatable());
+    }
+
+    private void setPinned(boolean isPinned) {
+        connections.changePinCount(Boolean.compare(isPinned, pinsPrimary));
+        pinsPrimary = isPinned;
+    }
+
+    /** Moves to the current primary. A statement that cannot move pins it, and after a failover fails on the old one. */
     private void followPrimary() throws SQLException {
-        if (!baseNode.equals(connections.getPrimary()) && !hasBatch && recording.isRepeatable()) {
+        if (!baseNode.equals(connections.getPrimary()) && recording.isRepeatable()) {
+            Statement previous = base;
+            base = recording.createOn(connections.getPrimary().connection);
             baseNode = connections.getPrimary();
-            base = recording.createOn(baseNode.connection);
+            // The last execution's results stay readable until the next one.
+            if (!previous.equals(current)) {
+                previous.close();
+            }
+        }
+    }
+
+    private Object executeBatch(Invocation call) throws SQLException {
+        try {
+            return execute(call);
+        } finally {
+            recordCall(call);
+            base.clearBatch();
         }
     }
 
     private Object execute(Invocation call) throws SQLException {
         String sql = call.arguments().length > 0 ? (String) call.arguments()[0] : recording.getSql();
         boolean isStateless = connections.canRoute();
-        boolean isRoutable = isStateless && isSingleExecution(call) && recording.isRepeatable();
-        Optional<Route> route = isRoutable ? topology.findRoute(sql) : Optional.empty();
+        boolean isRoutable = isStateless && call.arguments().length == 0 && recording.isRepeatable();
+        Route route = isRoutable ? topology.findRoute(sql).orElse(null) : null;
         for (int attempt = 1; ; attempt++) {
-            NodeConnection node = route.map(known -> connections.selectConnection(
-                            known.selectNodes(recording.findParameter(known.parameterIndex()))))
-                    .orElse(baseNode);
+            NodeConnection node = isStateless ? selectNode(route) : baseNode;
             try {
-                Object result = executeAndCollectToken(node, call, sql, route.isPresent());
-                if (isRoutable && connections.canRoute()) {
-                    refreshTopology(sql, node);
+                if (route != null && !connections.isAutoCommit()) {
+                    topology.refreshAddresses(node.connection);
+                }
+                Object result = route != null && route.readsView()
+                        ? executeViewRead(node, call, sql)
+                        : executeAndCollectToken(node, call, sql, route != null);
+                if (isRoutable && route == null && !connections.hasSessionState()) {
+                    refreshRoute(sql, node);
                 }
                 return result;
             } catch (SQLException failure) {
-                if (!isStateless || !node.connection.isClosed() || !connections.recoverFrom(node)) {
+                // A routed statement contains no COMMIT, so the transaction that it started has had no effect.
+                boolean mayRetry = attempt < MAX_ATTEMPTS
+                        && (connections.isAutoCommit()
+                                ? SINGLE_SELECT.matcher(sql).matches() && recording.isRepeatable()
+                                : route != null);
+                if (!isStateless
+                        || !(mayRetry || connections.isAutoCommit())
+                        || !node.connection.isClosed()
+                        || !connections.recoverFrom(node)) {
                     throw failure;
                 }
-                boolean isRead = SINGLE_SELECT.matcher(sql).matches() && recording.isRepeatable();
-                if (!isRead || attempt == MAX_READ_ATTEMPTS) {
+                if (!mayRetry) {
                     throw new SQLException(
                             "lost the connection to " + node.address + "; the outcome of the statement is unknown",
                             "08007",
                             failure);
                 }
-                followPrimary();
             }
+        }
+    }
+
+    /** A transaction runs at the leader of the shard that its first statement names, and otherwise at home. */
+    private NodeConnection selectNode(@Nullable Route route) throws SQLException {
+        boolean isAutoCommit = connections.isAutoCommit();
+        List<Integer> nodeIds = route == null || (route.readsView() && !isAutoCommit)
+                ? List.of()
+                : route.selectNodes(recording.findParameter(route.parameterIndex()));
+        connections.movePrimary(isAutoCommit ? List.of() : nodeIds);
+        followPrimary();
+        return isAutoCommit && route != null ? connections.selectConnection(nodeIds, baseNode) : baseNode;
+    }
+
+    private Object executeViewRead(NodeConnection node, Invocation call, String sql) throws SQLException {
+        NodeLatency latency = topology.getLatency(node.address);
+        long startNanos = System.nanoTime();
+        latency.recordStart(startNanos);
+        try {
+            return executeAndCollectToken(node, call, sql, true);
+        } finally {
+            latency.recordEnd(startNanos, System.nanoTime());
         }
     }
 
@@ -165,11 +224,18 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 : (Object) statement.getLargeUpdateCount();
     }
 
-    /** A failure here is not that of the application's statement, which has completed. */
-    private void refreshTopology(String sql, NodeConnection node) throws SQLException {
+    /** The application's statement has completed, so a failure here matters only if it ends a transaction. */
+    private void refreshRoute(String sql, NodeConnection node) throws SQLException {
+        boolean isInTransaction = node.isInTransaction();
         try {
-            topology.refresh(sql, node.connection);
+            topology.refreshRoute(sql, node.connection);
+            if (!isInTransaction) {
+                topology.refreshAddresses(node.connection);
+            }
         } catch (SQLException failure) {
+            if (isInTransaction) {
+                throw failure;
+            }
             if (node.connection.isClosed()) {
                 connections.recoverFrom(node);
             }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
+import io.lockstep.jdbc.balancing.NodeLatency;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,10 +15,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** The node addresses, node health and statement routes of one cluster, as learned through SQL. Thread-safe. */
 final class Topology {
@@ -31,6 +36,7 @@ final class Topology {
             .build();
     private final Cache<HostAndPort, Boolean> failedAddresses =
             CacheBuilder.newBuilder().expireAfterWrite(MAX_AGE).build();
+    private final Map<HostAndPort, NodeLatency> latencies = new ConcurrentHashMap<>();
     private volatile Map<Integer, HostAndPort> addressesByNodeId = Map.of();
     private volatile long nodesFetchedNanos = System.nanoTime() - MAX_AGE.toNanos();
 
@@ -50,12 +56,28 @@ final class Topology {
         return addresses;
     }
 
-    /** Returns the addresses of those {@code nodeIds} that are up. */
-    List<HostAndPort> findHealthyAddresses(List<Integer> nodeIds) {
-        return nodeIds.stream()
+    /** Returns one of {@code nodeIds} that is up and responsive: {@code preferred}, or else the first from {@code offset}. */
+    Optional<HostAndPort> chooseAddress(List<Integer> nodeIds, HostAndPort preferred, int offset) {
+        List<HostAndPort> addresses = nodeIds.stream()
                 .map(addressesByNodeId::get)
-                .filter(address -> address != null && failedAddresses.getIfPresent(address) == null)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(ArrayList::new));
+        int preferredIndex = addresses.indexOf(preferred);
+        Collections.rotate(addresses, -(preferredIndex >= 0 ? preferredIndex : offset));
+        List<HostAndPort> candidates = addresses.stream()
+                .filter(address -> failedAddresses.getIfPresent(address) == null)
+                .distinct()
+                .limit(NodeLatency.MAX_CANDIDATE_COUNT)
                 .toList();
+        long nowNanos = System.nanoTime();
+        return NodeLatency.listResponsive(
+                        candidates, address -> getLatency(address).estimateNanos(nowNanos))
+                .stream()
+                .findFirst();
+    }
+
+    NodeLatency getLatency(HostAndPort address) {
+        return latencies.computeIfAbsent(address, absent -> new NodeLatency());
     }
 
     void markFailed(HostAndPort address) {
@@ -66,19 +88,30 @@ final class Topology {
         return routesBySql.asMap().getOrDefault(sql, Optional.empty());
     }
 
-    /** Fetches what is outdated, through the connection whose last statement was {@code sql}. */
-    void refresh(String sql, Connection connection) throws SQLException {
+    /** Fetches an outdated route, through the connection whose last statement was {@code sql}. */
+    void refreshRoute(String sql, Connection connection) throws SQLException {
         if (routesBySql.asMap().containsKey(sql)) {
             return;
         }
+        try (Statement statement = connection.createStatement();
+                ResultSet route = statement.executeQuery("SHOW lockstep.route")) {
+            routesBySql.put(sql, route.next() ? Route.parse(route.getString(1)) : Optional.empty());
+        }
+    }
+
+    /** Fetches outdated addresses, through a connection that is not in a transaction, and starts none. */
+    void refreshAddresses(Connection connection) throws SQLException {
+        if (System.nanoTime() - nodesFetchedNanos < MAX_AGE.toNanos()) {
+            return;
+        }
+        nodesFetchedNanos = System.nanoTime();
+        boolean wasAutoCommit = connection.getAutoCommit();
+        connection.setAutoCommit(true);
         try (Statement statement = connection.createStatement()) {
-            try (ResultSet route = statement.executeQuery("SHOW lockstep.route")) {
-                routesBySql.put(sql, route.next() ? Route.parse(route.getString(1)) : Optional.empty());
-            }
-            if (System.nanoTime() - nodesFetchedNanos >= MAX_AGE.toNanos()) {
-                nodesFetchedNanos = System.nanoTime();
-                addressesByNodeId = fetchAddresses(statement);
-            }
+            addressesByNodeId = fetchAddresses(statement);
+            latencies.keySet().retainAll(new HashSet<>(addressesByNodeId.values()));
+        } finally {
+            connection.setAutoCommit(wasAutoCommit);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.lockstep.view;
 
-import java.util.function.LongFunction;
-
 import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static io.lockstep.view.SimulatedViews.PROJECTOR_NODE_ID;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,22 +87,24 @@ class ViewRoutingTest {
     }
 
     @Test
-void sharesResultAtItsExactCutAndNeverReplacesItWithAnOlderOne() {
-long newestCut = views.writeCut(20);
-ReadRequest page = requestPage(newestCut);
-LongFunction<ReadRequest> atExactCut = cut -> new ReadRequest(page.partition(), page.from(), page.to(), page.isReverse(), page.offset(), page.limit(), cut, true);
-views.read(GATEWAY_NODE_ID, page);
-long initialMessageCount = simulation.network().messageCount();
-for (int i = 0; i < 100; i++) {
-assertThat(views.read(GATEWAY_NODE_ID, atExactCut.apply(newestCut)).cut()).isEqualTo(newestCut);
-}
-assertThat(simulation.network().messageCount() - initialMessageCount).isLessThan(10);
-assertThat(views.read(GATEWAY_NODE_ID, atExactCut.apply(1)).cut()).isEqualTo(1);
-assertThat(views.read(GATEWAY_NODE_ID, requestPage(0)).cut()).isEqualTo(newestCut);
-}
+    void sharesResultAtItsExactCutAndNeverReplacesItWithAnOlderOne() {
+        long newestCut = views.writeCut(20);
+        ReadRequest page = requestPage(newestCut);
+        LongFunction<ReadRequest> atExactCut = cut -> new ReadRequest(
+                page.partition(), page.from(), page.to(), page.isReverse(), page.offset(), page.limit(), cut, true);
+        views.read(GATEWAY_NODE_ID, page);
+        long initialMessageCount = simulation.network().messageCount();
+        for (int i = 0; i < 100; i++) {
+            assertThat(views.read(GATEWAY_NODE_ID, atExactCut.apply(newestCut)).cut())
+                    .isEqualTo(newestCut);
+        }
+        assertThat(simulation.network().messageCount() - initialMessageCount).isLessThan(10);
+        assertThat(views.read(GATEWAY_NODE_ID, atExactCut.apply(1)).cut()).isEqualTo(1);
+        assertThat(views.read(GATEWAY_NODE_ID, requestPage(0)).cut()).isEqualTo(newestCut);
+    }
 
-@Test
-void sendsOneRequestForIdenticalConcurrentReads() {
+    @Test
+    void sendsOneRequestForIdenticalConcurrentReads() {
         long initialMessageCount = simulation.network().messageCount();
         List<Object> outcomes = startReads(100, _ -> requestPage(1));
         simulation.runUntil(() -> outcomes.size() == 100, SimulatedViews.TIMEOUT);

@@ -83,7 +83,7 @@ final class RoutedPool implements RequestPool {
         return Iterables.any(partitions, partition -> !partition.backlog().isEmpty());
     }
 
-    /** The whole backlog goes to one node, so that it shares a packet. */
+    /** As much of the backlog as fits goes to one node, so that it shares a packet. */
     private void sendBacklog(Partition partition, long nowNanos) {
         Collections.rotate(partition.candidates(), 1);
         List<HostPool> pools = listConnected(partition.candidates());
@@ -92,9 +92,9 @@ final class RoutedPool implements RequestPool {
             pools = listConnected(poolsByHost.values());
             Collections.rotate(pools, rotation++);
         }
-        if (!pools.isEmpty()) {
-            NodeLatency.chooseResponsive(pools, pool -> pool.latency.estimateNanos(nowNanos))
-                    .sendRequests(partition.backlog(), nowNanos);
+        for (HostPool pool :
+                NodeLatency.listResponsive(pools, candidate -> candidate.latency.estimateNanos(nowNanos))) {
+            pool.sendRequests(partition.backlog(), nowNanos);
         }
     }
 

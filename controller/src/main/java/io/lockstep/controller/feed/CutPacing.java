@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CutPacing {
     private static final long NANOS_PER_ENTRY = MICROSECONDS.toNanos(500);
-    
 
     private CutPacing() {}
 

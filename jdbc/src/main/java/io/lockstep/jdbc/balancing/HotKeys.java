@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects view keys that take a large share of a statement's reads. Their reads are not routed, because every gateway
+ * Detects view keys that take a large share of a statement's reads. They go to any view node, because every gateway
  * can serve such a key from a shared result, whereas its owners alone would be overloaded. Thread-safe and approximate.
  */
 public final class HotKeys {

@@ -2,9 +2,10 @@ package io.lockstep.jdbc.balancing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.primitives.Doubles;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Estimates how long one node takes to answer a read. Thread-safe. See journal/replica-choice.md. */
 public final class NodeLatency {
@@ -23,15 +24,14 @@ public final class NodeLatency {
     private long progressNanos;
     private int inFlightCount;
 
-    /** Returns the first of {@code candidates} that is not much slower than the fastest. */
-    public static <T> T chooseResponsive(List<T> candidates, ToDoubleFunction<T> estimator) {
+    /** Returns the {@code candidates} that are not much slower than the fastest, in their order. */
+    public static <T> List<T> listResponsive(List<T> candidates, ToDoubleFunction<T> estimator) {
         double[] estimates = candidates.stream().mapToDouble(estimator).toArray();
-        double limitNanos = TOLERANCE_FACTOR * Doubles.min(estimates) + TOLERANCE_NANOS;
-        int index = 0;
-        while (estimates[index] > limitNanos) {
-            index++;
-        }
-        return candidates.get(index);
+        double limitNanos = TOLERANCE_FACTOR * Arrays.stream(estimates).min().orElse(0) + TOLERANCE_NANOS;
+        return IntStream.range(0, estimates.length)
+                .filter(index -> estimates[index] <= limitNanos)
+                .mapToObj(candidates::get)
+                .toList();
     }
 
     public synchronized void recordStart(long nowNanos) {

@@ -35,8 +35,9 @@ class NodeLatencyTest {
         int preferredCount = 0;
         for (int i = 0; i < readCount; i++) {
             long startNanos = nowNanos;
-            NodeLatency chosen = NodeLatency.chooseResponsive(
-                    List.of(preferred, alternative), node -> node.estimateNanos(startNanos));
+            NodeLatency chosen = NodeLatency.listResponsive(
+                            List.of(preferred, alternative), node -> node.estimateNanos(startNanos))
+                    .get(0);
             chosen.recordStart(startNanos);
             nowNanos += chosen.equals(preferred) ? preferredLatencyNanos : MILLISECOND;
             chosen.recordEnd(startNanos, nowNanos);

@@ -1,7 +1,7 @@
 package io.lockstep.protocol.cluster;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import io.lockstep.sql.catalog.Catalog;
@@ -29,9 +29,9 @@ public record ClusterMetadata(
         List<GroupPlacement> shards,
         Map<Long, Dataflow> dataflows,
         Cut retainedCut) {
-private static final long SMALL_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
-private static final long LARGE_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
-private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250);
+    private static final long SMALL_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+    private static final long LARGE_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+    private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250);
 
     /** Adds or replaces {@code dataflow}. */
     public ClusterMetadata withDataflow(Dataflow dataflow) {
@@ -42,11 +42,14 @@ private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250
     }
 
     /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */
-public long getDefaultCutIntervalNanos() {
-return Math.clamp(nodes.size() * CUT_INTERVAL_NANOS_PER_NODE, SMALL_CLUSTER_CUT_INTERVAL_NANOS, LARGE_CLUSTER_CUT_INTERVAL_NANOS);
-}
+    public long getDefaultCutIntervalNanos() {
+        return Math.clamp(
+                nodes.size() * CUT_INTERVAL_NANOS_PER_NODE,
+                SMALL_CLUSTER_CUT_INTERVAL_NANOS,
+                LARGE_CLUSTER_CUT_INTERVAL_NANOS);
+    }
 
-public int shardCount() {
+    public int shardCount() {
         return settings.shardCount();
     }
 

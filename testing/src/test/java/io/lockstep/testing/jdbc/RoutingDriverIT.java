@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 class RoutingDriverIT {
     private static final String READ = "SELECT total FROM totals WHERE account = ?";
     private static final String WRITE = "INSERT INTO payments VALUES (?, ?, 1)";
+    private static final String ADD_LINE = "INSERT INTO lines VALUES (?, ?, ?)";
+    private static final String SUM_LINES = "SELECT sum(line) FROM lines WHERE basket = ?";
     private static final AtomicLong PAYMENT_IDS = new AtomicLong();
     private static TestCluster cluster;
 
@@ -34,6 +36,7 @@ class RoutingDriverIT {
         cluster = TestCluster.start("--view-partitions", "3", "--view-replicas", "2");
         cluster.execute(
                 "CREATE TABLE payments (id bigint PRIMARY KEY, account bigint, cents bigint)",
+                "CREATE TABLE lines (basket bigint, line bigint, payload bytea, PRIMARY KEY (basket, line))",
                 "CREATE TABLE names (id text PRIMARY KEY)",
                 "CREATE TABLE devices (id uuid PRIMARY KEY)",
                 "CREATE MATERIALIZED VIEW totals AS SELECT account, sum(cents) AS total FROM payments GROUP BY account");
@@ -117,6 +120,85 @@ class RoutingDriverIT {
     }
 
     @Test
+    void movesEachWholeTransactionToTheLeaderOfItsKey() throws SQLException {
+        try (Connection connection = connect("");
+                PreparedStatement batch = connection.prepareStatement(ADD_LINE)) {
+            connection.setAutoCommit(false);
+            Set<String> urls = new HashSet<>();
+            for (long basket = 0; basket < 30; basket++) {
+                // This batch is filled before the transaction has chosen its node.
+                addLines(batch, basket);
+                urls.add(findExecutingUrl(connection, SUM_LINES, basket));
+                assertThat(batch.executeBatch()).containsExactly(1, 1, 1);
+                assertThat(queryLong(connection, SUM_LINES, basket)).isEqualTo(6);
+                if (basket % 2 == 0) {
+                    connection.commit();
+                } else {
+                    connection.rollback();
+                }
+            }
+            assertThat(urls).hasSizeGreaterThan(1);
+            connection.setAutoCommit(true);
+            for (long basket = 0; basket < 30; basket++) {
+                assertThat(queryLong(connection, SUM_LINES, basket)).isEqualTo(basket % 2 == 0 ? 6 : 0);
+            }
+        }
+    }
+
+    @Test
+    void keepsTransactionsOnTheNodeOfAStatementThatCannotMove() throws SQLException {
+        try (Connection connection = connect("");
+                Statement batch = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            for (long basket = 100; basket < 120; basket++) {
+                batch.addBatch("INSERT INTO lines VALUES (" + basket + ", 5, NULL)");
+                assertThat(queryLong(connection, SUM_LINES, basket)).isZero();
+                batch.executeBatch();
+                connection.rollback();
+                assertThat(queryLong(connection, SUM_LINES, basket)).isZero();
+                connection.rollback();
+            }
+        }
+    }
+
+    @Test
+    void routesAnAutoCommitBatchOnceWithTheValuesOfEachRow() throws SQLException {
+        try (Connection connection = connect("");
+                PreparedStatement batch = connection.prepareStatement(ADD_LINE, new String[] {"payload"})) {
+            Set<String> urls = new HashSet<>();
+            for (long basket = 200; basket < 230; basket++) {
+                addLines(batch, basket);
+                assertThat(batch.executeBatch()).containsExactly(1, 1, 1);
+                ResultSet rows = batch.getGeneratedKeys();
+                for (byte line = 1; line <= 3; line++) {
+                    assertThat(rows.next()).isTrue();
+                    assertThat(rows.getBytes(1)).containsExactly(line);
+                }
+                urls.add(rows.getStatement().getConnection().getMetaData().getURL());
+            }
+            assertThat(urls).hasSizeGreaterThan(1);
+        }
+    }
+
+    @Test
+    void transactionsStartElsewhereAfterTheLossOfTheirLeader() throws Exception {
+        try (Connection connection = connect("")) {
+            connection.setAutoCommit(false);
+            String homeUrl = connection.getMetaData().getURL();
+            for (int count = 1; count <= 60; count++) {
+                if (count == 30) {
+                    cluster.killNode(homeUrl.contains(":" + cluster.getSqlPort(0) + "/") ? 1 : 0);
+                }
+                addPayment(connection, 4);
+                connection.commit();
+            }
+            assertThat(queryLong(connection, READ, 4L)).isEqualTo(60);
+        } finally {
+            cluster.startStoppedNodes();
+        }
+    }
+
+    @Test
     void readsSurviveTheLossOfThePrimaryNode() throws Exception {
         try (Connection connection = connect("");
                 PreparedStatement read = connection.prepareStatement(READ)) {
@@ -161,6 +243,17 @@ class RoutingDriverIT {
     private static Connection connect(String options) throws SQLException {
         return DriverManager.getConnection(
                 cluster.getJdbcUrl(0, 1, 2).replace("jdbc:postgresql:", "jdbc:lockstep:") + options);
+    }
+
+    private static void addLines(PreparedStatement batch, long basket) throws SQLException {
+        byte[] reusedBuffer = new byte[1];
+        for (byte line = 1; line <= 3; line++) {
+            reusedBuffer[0] = line;
+            batch.setLong(1, basket);
+            batch.setLong(2, line);
+            batch.setBytes(3, reusedBuffer);
+            batch.addBatch();
+        }
     }
 
     private static void addPayment(Connection connection, long account) throws SQLException {

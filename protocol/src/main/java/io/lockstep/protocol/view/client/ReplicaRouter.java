@@ -3,6 +3,7 @@ package io.lockstep.protocol.view.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.rpc.RpcEndpoint;
@@ -80,10 +81,11 @@ final class ReplicaRouter {
         if (nodeId == localNodeId) {
             return 0;
         }
-        if (!cluster.metadata().isLive(nodeId)) {
+        ClusterNode node = cluster.metadata().nodes().get(nodeId);
+        if (node == null || !node.isLive()) {
             return 3;
         }
-        return isInFuture(nodePenaltyDeadlines.get(nodeId)) ? 2 : 1;
+        return node.liveness() != ClusterNode.Liveness.UP || isInFuture(nodePenaltyDeadlines.get(nodeId)) ? 2 : 1;
     }
 
     private boolean isInFuture(@Nullable Long deadlineNanos) {

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedReads {
     /** After one cut interval one read fetches a new result. The others keep using the old one up to this age. */
-private static final int MAX_AGE_CUT_INTERVALS = 4;
+    private static final int MAX_AGE_CUT_INTERVALS = 4;
 
-private static final long DEADLINE_TOLERANCE_NANOS = MILLISECONDS.toNanos(20);
+    private static final long DEADLINE_TOLERANCE_NANOS = MILLISECONDS.toNanos(20);
 
     private static final int SLOT_COUNT = 256;
     private static final int MAX_RESULT_BYTES = 16 << 10;
@@ -66,11 +66,14 @@ private static final long DEADLINE_TOLERANCE_NANOS = MILLISECONDS.toNanos(20);
     Cancellable read(ViewQuery query, long timeoutNanos, ReadCallback callback) {
         int slot = getSlot(query);
         Result cached = results[slot];
-if (cached != null && query.request().isExactCut() && cached.page.cut() == query.request().cut()
- && router.loop.nowNanos() - cached.receivedNanos <= getMaxAgeNanos() && cached.query.hasSameRows(query)) {
-return router.loop.schedule(0, () -> callback.onPage(cached.page));
-}
-CoalescedRead read = latestReads[slot];
+        if (cached != null
+                && query.request().isExactCut()
+                && cached.page.cut() == query.request().cut()
+                && router.loop.nowNanos() - cached.receivedNanos <= getMaxAgeNanos()
+                && cached.query.hasSameRows(query)) {
+            return router.loop.schedule(0, () -> callback.onPage(cached.page));
+        }
+        CoalescedRead read = latestReads[slot];
         if (read == null || !read.canServe(query, router.loop.nowNanos() + timeoutNanos, DEADLINE_TOLERANCE_NANOS)) {
             read = new CoalescedRead(router, query, timeoutNanos, page -> {
                 if (page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
@@ -86,30 +89,33 @@ CoalescedRead read = latestReads[slot];
         int slot = getSlot(result.query);
         Result previous = results[slot];
         if (previous != null && previous.query.hasSameRows(result.query)) {
-result.isHot = previous.isHot;
-}
-if (mayReplace(previous, result)) {
-results[slot] = result;
-}
-}
+            result.isHot = previous.isHot;
+        }
+        if (mayReplace(previous, result)) {
+            results[slot] = result;
+        }
+    }
 
-/** A result at an exact cut may be arbitrarily old, so it replaces only an older result of the same rows. */
-private boolean mayReplace(@Nullable Result previous, Result result) {
-boolean isExactCut = result.query.request().isExactCut();
-if (previous != null && previous.query.hasSameRows(result.query)) {
-return !isExactCut || result.page.cut() > previous.page.cut();
-}
-return !isExactCut && (previous == null || !previous.isHot || result.receivedNanos - previous.receivedNanos >= getMaxAgeNanos());
-}
+    /** A result at an exact cut may be arbitrarily old, so it replaces only an older result of the same rows. */
+    private boolean mayReplace(@Nullable Result previous, Result result) {
+        boolean isExactCut = result.query.request().isExactCut();
+        if (previous != null && previous.query.hasSameRows(result.query)) {
+            return !isExactCut || result.page.cut() > previous.page.cut();
+        }
+        return !isExactCut
+                && (previous == null
+                        || !previous.isHot
+                        || result.receivedNanos - previous.receivedNanos >= getMaxAgeNanos());
+    }
 
-/** More frequent refreshes would fetch the same cut again, and hundreds of gateways would overload the owners. */
-private long getRefreshAgeNanos() {
-return router.cluster.metadata().getDefaultCutIntervalNanos();
-}
+    /** More frequent refreshes would fetch the same cut again, and hundreds of gateways would overload the owners. */
+    private long getRefreshAgeNanos() {
+        return router.cluster.metadata().getDefaultCutIntervalNanos();
+    }
 
-private long getMaxAgeNanos() {
-return MAX_AGE_CUT_INTERVALS * getRefreshAgeNanos();
-}
+    private long getMaxAgeNanos() {
+        return MAX_AGE_CUT_INTERVALS * getRefreshAgeNanos();
+    }
 
     private static int getSlot(ViewQuery query) {
         return Math.floorMod(
