@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
 import java.time.Duration;
 import java.util.Map;
@@ -58,11 +57,6 @@ public final class SimulatedNode {
 
     public StateStoreFactory stateStores() {
         return stateStores;
-    }
-
-    /** Returns a store that the running process has opened, so that a test can alter it. */
-    public StateStore getOpenStateStore(String name) {
-        return stateStores.getStore(name);
     }
 
     /** Starts a process. The caller builds the roles on the returned runtime. */

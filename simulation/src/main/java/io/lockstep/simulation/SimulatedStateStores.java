@@ -1,7 +1,6 @@
 package io.lockstep.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.lockstep.storage.StateStore;
@@ -19,10 +18,6 @@ final class SimulatedStateStores implements StateStoreFactory {
 
     SimulatedStateStores(SimulatedDisk disk) {
         this.disk = disk;
-    }
-
-    StateStore getStore(String name) {
-        return requireNonNull(stores.get(name), name);
     }
 
     @Override

@@ -1,7 +1,10 @@
 package io.lockstep.testing;
 
+import io.lockstep.runtime.Disk;
+import io.lockstep.simulation.BlockFileEditor;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.storage.StateStore;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +20,11 @@ public final class StoredText {
         return new String(bytes, StandardCharsets.ISO_8859_1)
                 .replace(ORIGINAL, REPLACED)
                 .getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    /** Rewrites the stored blocks of a node's view replicas. Returns whether any changed. */
+    public static boolean replaceInViewFiles(Disk disk) throws IOException {
+        return BlockFileEditor.editBlocks(disk, "views", StoredText::replaceInBytes);
     }
 
     /** Rewrites entries through the store's API, so that its checksums stay valid. Returns whether any changed. */

@@ -1,10 +1,10 @@
 package io.lockstep.view;
 
-import com.google.common.collect.Sets;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
-import io.lockstep.view.durability.CheckpointStore;
-import io.lockstep.view.durability.FrameLog;
+import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.replica.ReplicaContext;
 import io.lockstep.view.replica.ReplicaWriter;
 import io.lockstep.view.replica.ViewReplica;
@@ -12,7 +12,6 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.PartitionKey;
 import java.io.IOException;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -23,34 +22,28 @@ final class ReplicaSet {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
 
     private final Map<PartitionKey, ViewReplica> replicas = new LinkedHashMap<>();
-    /** While set, no replica starts, because the store is being cleaned or replaced. */
+    private final ReplicaContext context;
+    /** While set, no replica starts, because obsolete state is being deleted. */
     private boolean isSuspended = true;
 
-    private ReplicaContext context;
-
     /** Starts by deleting the stored state of the replicas that are no longer placed on this node. */
-    ReplicaSet(EventLoop loop, ReplicaContext context) {
-
+    ReplicaSet(EventLoop loop, ReplicaContext context, StateStoreFactory stores) {
         this.context = context;
         Set<PartitionKey> placedKeys = listPlacedPartitions().keySet();
-        loop.runBlocking(() -> deleteUnplacedState(context, placedKeys), _ -> resume(context), failure -> {
-            LOG.warn("Cannot delete the state of removed view replicas", failure);
-            resume(context);
-        });
+        loop.runBlocking(
+                () -> deleteUnplacedState(context.runtime().disk(), stores, placedKeys),
+                _ -> startReplicas(),
+                failure -> {
+                    LOG.warn("Cannot delete the state of removed view replicas", failure);
+                    startReplicas();
+                });
     }
 
     Map<PartitionKey, ViewReplica> getReplicas() {
         return replicas;
     }
 
-    /** Removes every replica, and starts none until {@link #resume}. */
-    void suspend() {
-        isSuspended = true;
-        replicas.values().forEach(ViewReplica::remove);
-    }
-
-    void resume(ReplicaContext newContext) {
-        context = newContext;
+    private void startReplicas() {
         isSuspended = false;
         reconcile();
     }
@@ -96,13 +89,13 @@ final class ReplicaSet {
         return placed;
     }
 
-    private static boolean deleteUnplacedState(ReplicaContext context, Set<PartitionKey> placedKeys)
+    private static boolean deleteUnplacedState(Disk disk, StateStoreFactory stores, Set<PartitionKey> placedKeys)
             throws IOException {
-        Set<PartitionKey> storedKeys =
-                new LinkedHashSet<>(FrameLog.listPartitions(context.runtime().disk()));
-        storedKeys.addAll(CheckpointStore.listPartitions(context.store()));
-        for (PartitionKey key : Sets.difference(storedKeys, placedKeys)) {
-            ViewReplica.deleteStoredState(context, key);
+        ReplicaStore.deleteObsoleteFormat(disk, stores);
+        for (PartitionKey key : ReplicaStore.listPartitions(disk)) {
+            if (!placedKeys.contains(key)) {
+                new ReplicaStore(disk, key).delete();
+            }
         }
         return true;
     }

@@ -24,14 +24,13 @@ public final class ViewHost implements LocalViews {
             NodeRuntime runtime,
             ClusterView cluster,
             StatusReporter reporter,
-            StateStoreFactory storeFactory,
+            StateStoreFactory stores,
             long memoryBudgetBytes) {
         EventLoop loop = runtime.loop(Service.VIEW.lane());
         var memory = new MemoryBudget(memoryBudgetBytes);
         var published = new PublishedReplicas(
                 (tables, cause) -> loop.execute(() -> requireNonNull(writer).onCorruption(tables, cause)));
         readService = new ReadService(runtime, cluster, published, memory.getReclaimer());
-        var stores = new ViewStores(storeFactory);
         loop.execute(() -> {
             var started = new ViewWriter(runtime, cluster, stores, memory, published, readService::onCutPublished);
             reporter.addProgressSource(started::listProgress);

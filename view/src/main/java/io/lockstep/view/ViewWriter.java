@@ -15,8 +15,8 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
-import io.lockstep.storage.StateStore;
-import io.lockstep.view.durability.CheckpointStore;
+import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.replica.CutHistory;
 import io.lockstep.view.replica.MemoryBudget;
@@ -30,23 +30,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Drives all the view replicas of a node on one event loop, and serves {@code Service.VIEW}. */
 final class ViewWriter {
-    private final NodeRuntime runtime;
+
     private final EventLoop loop;
     private final ClusterView cluster;
-    private final ViewStores stores;
+
     private final MemoryBudget memory;
     private final PublishedReplicas published;
     private final Runnable onCutPublished;
     private final CutHistory history;
-    private final RpcEndpoint rpc;
-    private final StreamSubscriber subscriber;
     private final ReplicaSet replicaSet;
-    private CheckpointServer checkpointServer;
+    private final CheckpointServer checkpointServer;
     private List<ReplicaWriter> writers = List.of();
     private boolean isStepScheduled;
     private boolean acceptsFrames = true;
@@ -56,23 +53,25 @@ final class ViewWriter {
     ViewWriter(
             NodeRuntime runtime,
             ClusterView cluster,
-            ViewStores stores,
+            StateStoreFactory stores,
             MemoryBudget memory,
             PublishedReplicas published,
             Runnable onCutPublished) {
-        this.runtime = runtime;
+
         this.cluster = cluster;
-        this.stores = stores;
         this.memory = memory;
         this.published = published;
         this.onCutPublished = onCutPublished;
         loop = runtime.loop(Service.VIEW.lane());
         history = new CutHistory(cluster.latestCut().number());
-        rpc = RpcEndpoint.bind(runtime.network(), Service.VIEW.addressOn(runtime.nodeId()), this::onRequest);
-        subscriber = new StreamSubscriber(runtime.network(), Service.VIEW.lane(), cluster);
-        StateStore store = stores.openLatest();
-        checkpointServer = new CheckpointServer(loop, store, this::canServeCheckpoint);
-        replicaSet = new ReplicaSet(loop, createContext(store));
+        var rpc = RpcEndpoint.bind(runtime.network(), Service.VIEW.addressOn(runtime.nodeId()), this::onRequest);
+        var subscriber = new StreamSubscriber(runtime.network(), Service.VIEW.lane(), cluster);
+        checkpointServer =
+                new CheckpointServer(loop, fetch -> findTransferSource(fetch).flatMap(ViewReplica::prepareTransfer));
+        replicaSet = new ReplicaSet(
+                loop,
+                new ReplicaContext(runtime, cluster, rpc, subscriber, memory, history, this::requestStep),
+                stores);
         cluster.addMetadataListener(loop, replicaSet::reconcile);
         Arena arena = memory.getReclaimer().getArena();
         runtime.metrics().gauge("lockstep.view.memory.used.bytes", arena, Arena::getAllocatedBytes);
@@ -112,26 +111,6 @@ final class ViewWriter {
                 replica.onCorruption(cause);
             }
         }
-    }
-
-    private ReplicaContext createContext(StateStore store) {
-        AtomicBoolean isReplaced = new AtomicBoolean();
-        return new ReplicaContext(runtime, cluster, rpc, subscriber, store, memory, history, this::requestStep, () -> {
-            if (!isReplaced.getAndSet(true)) {
-                replaceStore();
-            }
-        });
-    }
-
-    private void replaceStore() {
-        replicaSet.suspend();
-        loop.runBlocking(
-                stores::openReplacement,
-                store -> {
-                    checkpointServer = new CheckpointServer(loop, store, this::canServeCheckpoint);
-                    replicaSet.resume(createContext(store));
-                },
-                runtime::halt);
     }
 
     private void onTick() {
@@ -219,17 +198,15 @@ final class ViewWriter {
                                 replica -> replica.verifyStorage(position, responder),
                                 () -> responder.accept(new ViewMessage.Declined(Reason.UNAVAILABLE)));
             case TransferMessage.Fetch fetch -> {
-                findRunningReplica(CheckpointStore.parsePrefix(fetch.prefix())).ifPresent(ViewReplica::holdForTransfer);
+                findTransferSource(fetch).ifPresent(ViewReplica::holdForTransfer);
                 checkpointServer.onFetch(fetch, responder);
             }
             default -> {}
         }
     }
 
-    private boolean canServeCheckpoint(byte[] prefix, long unusedMinimumCut) {
-        return findRunningReplica(CheckpointStore.parsePrefix(prefix))
-                .map(ViewReplica::prepareTransfer)
-                .orElse(false);
+    private Optional<ViewReplica> findTransferSource(TransferMessage.Fetch fetch) {
+        return findRunningReplica(CheckpointTransfer.decodePrefix(fetch.prefix()));
     }
 
     private Optional<ViewReplica> findRunningReplica(PartitionKey key) {

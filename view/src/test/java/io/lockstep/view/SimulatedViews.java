@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -29,10 +28,6 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.storage.StateStore;
-import io.lockstep.storage.StateStoreFactory;
-import io.lockstep.storage.StorageException;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,8 +58,6 @@ final class SimulatedViews {
     final MutableClusterView cluster;
     final FakeProjector projector;
     private final long memoryBytes;
-    private @Nullable StateStore corruptStore;
-    private final Map<Integer, StateStore> stores = new HashMap<>();
     private final Map<Integer, ViewHost> hosts = new HashMap<>();
     private final Map<Integer, ViewClient> clients = new HashMap<>();
     private final Map<Integer, Supplier<List<ReplicaProgress>>> progressSources = new HashMap<>();
@@ -86,7 +79,12 @@ final class SimulatedViews {
     void startViewNode(int nodeId) {
         NodeRuntime runtime = simulation.node(nodeId).start();
         progressSources.put(nodeId, List::of);
-        var host = new ViewHost(runtime, cluster, createReporter(nodeId), observeStores(nodeId), memoryBytes);
+        var host = new ViewHost(
+                runtime,
+                cluster,
+                createReporter(nodeId),
+                simulation.node(nodeId).stateStores(),
+                memoryBytes);
         hosts.put(nodeId, host);
         clients.put(nodeId, new RoutingViewClient(runtime, 0, cluster, host));
     }
@@ -182,42 +180,6 @@ final class SimulatedViews {
             @Override
             public void onDataflowRetired() {
                 onResult.accept(RETIRED);
-            }
-        };
-    }
-
-    /** Makes every further call to the node's current store fail. */
-    void corruptStore(int nodeId) {
-        corruptStore = getStore(nodeId);
-    }
-
-    StateStore getStore(int nodeId) {
-        return requireNonNull(stores.get(nodeId));
-    }
-
-    private StateStoreFactory observeStores(int nodeId) {
-        StateStoreFactory factory = simulation.node(nodeId).stateStores();
-        return new StateStoreFactory() {
-            @Override
-            public StateStore open(String name) {
-                StateStore store = factory.open(name);
-                stores.put(nodeId, store);
-                return Reflection.newProxy(StateStore.class, (_, method, arguments) -> {
-                    if (store.equals(corruptStore)) {
-                        throw new StorageException("injected corruption", true, new IOException());
-                    }
-                    return method.invoke(store, arguments);
-                });
-            }
-
-            @Override
-            public List<String> listNames() {
-                return factory.listNames();
-            }
-
-            @Override
-            public void delete(String name) {
-                factory.delete(name);
             }
         };
     }

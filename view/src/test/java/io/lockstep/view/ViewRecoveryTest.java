@@ -10,20 +10,21 @@ import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.protocol.view.client.ViewAuditClient;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.simulation.BlockFileEditor;
 import io.lockstep.simulation.NetworkConditions;
+import io.lockstep.simulation.SimulatedDisk;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
-import io.lockstep.storage.StateStore;
-import io.lockstep.view.durability.CheckpointStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -37,6 +38,7 @@ class ViewRecoveryTest {
     private static final long SMALL_MEMORY_BYTES = 64 << 10;
 
     private static final long LARGE_MEMORY_BYTES = 64 << 20;
+    private static final String DIRECTORY = "views/" + ViewModel.DATAFLOW_ID + "-0";
     private static final ReplicaId REPLICA = new ReplicaId(ViewModel.DATAFLOW_ID, 0, 0);
 
     static LongStream listSeeds() {
@@ -91,14 +93,7 @@ class ViewRecoveryTest {
     void resumesFromReportedCheckpointAfterPowerLossEverywhere() {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.writeFor(Duration.ofSeconds(10));
-        assertThat(views.simulation
-                        .node(0)
-                        .process()
-                        .metrics()
-                        .get("lockstep.view.memory.used.bytes")
-                        .gauge()
-                        .value())
-                .isLessThan(SMALL_MEMORY_BYTES);
+        assertThat(getUsedMemoryBytes(views)).isLessThan(SMALL_MEMORY_BYTES);
         long checkpointCut = views.findProgress(0).orElseThrow().checkpointCut();
         assertThat(checkpointCut).isGreaterThan(50);
         views.projector.dropThrough(checkpointCut);
@@ -118,7 +113,7 @@ class ViewRecoveryTest {
         views.simulation.runFor(Duration.ofSeconds(3));
         views.projector.dropThrough(views.model.getLatestCut());
         views.simulation.node(0).crash();
-        views.simulation.node(0).disk().corruptRandomByte("view-logs");
+        views.simulation.node(0).disk().corruptRandomByte(DIRECTORY + "/log-");
 
         views.startViewNode(0);
 
@@ -126,18 +121,29 @@ class ViewRecoveryTest {
     }
 
     @Test
-    void replacesCorruptStoreWithoutFailingReads() {
+    void replacesCorruptStoreWithoutFailingReads() throws IOException {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.writeFor(Duration.ofSeconds(3));
         views.projector.dropThrough(ViewModel.START_CUT);
 
-        views.corruptStore(0);
+        SimulatedDisk disk = views.simulation.node(0).disk();
+        for (String name : disk.list(DIRECTORY)) {
+            try (DiskFile file = disk.open(DIRECTORY + "/" + name)) {
+                file.write(0, ByteBuffer.allocate((int) file.size()));
+            }
+        }
 
         assertThat(views.read(0, ReadRequest.ofPartition(0, views.model.getLatestCut()))
                         .failure())
                 .isNull();
         assertServesLatestCutAlone(views);
-        assertThat(views.simulation.node(0).stateStores().listNames()).contains("views-2");
+        assertThat(views.simulation
+                        .node(0)
+                        .process()
+                        .metrics()
+                        .counter("lockstep.view.corruptions")
+                        .count())
+                .isOne();
     }
 
     @Test
@@ -171,7 +177,7 @@ class ViewRecoveryTest {
     }
 
     @Test
-    void auditSeesEveryRowAndChangedStoredBlocks() {
+    void auditSeesEveryRowAndChangedStoredBlocks() throws IOException {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.simulation.runFor(Duration.ofSeconds(3));
         var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
@@ -201,13 +207,7 @@ class ViewRecoveryTest {
         assertThat(actual.findDifferingBuckets(expected)).isEmpty();
         assertThat(bucket).hasSize((int) expected.rowCounts()[5]).isNotEmpty();
         assertThat(verifyStorage.get()).isTrue();
-        StateStore store = views.getStore(0);
-        StateStore.Batch batch = store.newBatch();
-        store.scan(new byte[0], KeyCodec.prefixEnd(new byte[0]), false, (key, value) -> {
-            batch.put(key, Arrays.copyOf(value, value.length + 1));
-            return true;
-        });
-        batch.write();
+        BlockFileEditor.editBlocks(views.simulation.node(0).disk(), "views", block -> new byte[block.length]);
         assertThat(verifyStorage.get()).isFalse();
     }
 
@@ -215,21 +215,13 @@ class ViewRecoveryTest {
     void deletesStateOfReplicaThatMoved() {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.writeFor(Duration.ofSeconds(3));
-        assertThat(CheckpointStore.listPartitions(views.getStore(0))).hasSize(1);
+        assertThat(views.simulation.node(0).disk().list("views")).hasSize(1);
 
         views.updateDataflow(dataflow -> dataflow.withPlacement(dataflow.projectorNodeIds(), List.of(List.of(1))));
         views.writeFor(Duration.ofSeconds(1));
 
-        assertThat(CheckpointStore.listPartitions(views.getStore(0))).isEmpty();
-        assertThat(views.simulation.node(0).disk().list("view-logs")).isEmpty();
-        assertThat(views.simulation
-                        .node(0)
-                        .process()
-                        .metrics()
-                        .get("lockstep.view.memory.used.bytes")
-                        .gauge()
-                        .value())
-                .isZero();
+        assertThat(views.simulation.node(0).disk().list("views")).isEmpty();
+        assertThat(getUsedMemoryBytes(views)).isZero();
         assertThat(views.read(0, ReadRequest.ofPartition(0, views.model.getLatestCut()))
                         .failure())
                 .isNull();
@@ -240,6 +232,16 @@ class ViewRecoveryTest {
         views.simulation.node(1).crash();
         assertThat(views.read(0, ReadRequest.ofPartition(0, views.writeCut(20))).failure())
                 .isNull();
+    }
+
+    private static double getUsedMemoryBytes(SimulatedViews views) {
+        return views.simulation
+                .node(0)
+                .process()
+                .metrics()
+                .get("lockstep.view.memory.used.bytes")
+                .gauge()
+                .value();
     }
 
     private static void throwError(SqlError error) {

@@ -2,10 +2,10 @@ package io.lockstep.controller.feed;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.controller.state.RecordFiles;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.runtime.Disk;
+import io.lockstep.storage.RecordFiles;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.protocol.cluster.ControllerMessage.Cuts;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.storage.RecordFiles;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

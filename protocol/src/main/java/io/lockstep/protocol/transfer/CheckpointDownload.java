@@ -8,19 +8,16 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.rpc.RpcEndpoint;
-import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Replaces the local entries under a prefix with those of a {@link CheckpointServer}. The smallest key is written last,
- * so a role that keeps its checkpoint record there never mistakes an interrupted copy for a checkpoint.
- */
+/** Replaces a local checkpoint with that of a {@link CheckpointServer}. */
 public final class CheckpointDownload {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownload.class);
     private static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -28,16 +25,15 @@ public final class CheckpointDownload {
 
     private final RpcEndpoint rpc;
     private final Address server;
-    private final StateStore store;
+    private final CheckpointWriter writer;
     private final Consumer<Boolean> onFinished;
     private Fetch fetch;
-    private Map.@Nullable Entry<byte[], byte[]> firstEntry;
 
     private CheckpointDownload(
-            RpcEndpoint rpc, Address server, StateStore store, Fetch fetch, Consumer<Boolean> onFinished) {
+            RpcEndpoint rpc, Address server, CheckpointWriter writer, Fetch fetch, Consumer<Boolean> onFinished) {
         this.rpc = rpc;
         this.server = server;
-        this.store = store;
+        this.writer = writer;
         this.fetch = fetch;
         this.onFinished = onFinished;
     }
@@ -53,8 +49,19 @@ public final class CheckpointDownload {
             byte[] prefix,
             long minimumCut,
             Consumer<Boolean> onFinished) {
+        start(rpc, server, new PrefixWriter(store, prefix), prefix, minimumCut, onFinished);
+    }
+
+    /** Starts a copy into {@code writer}, of the checkpoint that the server knows as {@code prefix}. */
+    public static void start(
+            RpcEndpoint rpc,
+            Address server,
+            CheckpointWriter writer,
+            byte[] prefix,
+            long minimumCut,
+            Consumer<Boolean> onFinished) {
         var fetch = new Fetch(rpc.endpoint().loop().random().nextLong(), prefix, minimumCut, null);
-        new CheckpointDownload(rpc, server, store, fetch, onFinished).sendFetch(1);
+        new CheckpointDownload(rpc, server, writer, fetch, onFinished).sendFetch(1);
     }
 
     private void sendFetch(int attempt) {
@@ -75,9 +82,9 @@ public final class CheckpointDownload {
         rpc.endpoint()
                 .loop()
                 .runBlocking(
-                        Executors.callable(() -> writeEntries(entries)),
-                        _ -> {
-                            if (entries.nextKey() == null) {
+                        () -> writeEntries(entries),
+                        isLast -> {
+                            if (isLast) {
                                 onFinished.accept(true);
                             } else {
                                 fetch = new Fetch(
@@ -91,28 +98,20 @@ public final class CheckpointDownload {
                         });
     }
 
-    private void writeEntries(Entries entries) {
-        StateStore.Batch batch = store.newBatch();
+    /** Returns whether the copy is complete. */
+    private boolean writeEntries(Entries page) throws IOException {
         if (fetch.fromKey() == null) {
-            batch.deleteRange(fetch.prefix(), KeyCodec.prefixEnd(fetch.prefix()));
+            writer.clear();
         }
-        ByteReader input = new ByteReader(entries.packedEntries());
-        while (input.hasRemaining()) {
-            byte[] key = input.readLengthPrefixed();
-            byte[] value = input.readLengthPrefixed();
-            if (firstEntry == null) {
-                firstEntry = Map.entry(key, value);
-            } else {
-                batch.put(key, value);
-            }
+        List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+        for (ByteReader input = new ByteReader(page.packedEntries()); input.hasRemaining(); ) {
+            entries.add(Map.entry(input.readLengthPrefixed(), input.readLengthPrefixed()));
         }
-        boolean isLast = entries.nextKey() == null;
-        if (isLast && firstEntry != null) {
-            batch.put(firstEntry.getKey(), firstEntry.getValue());
-        }
-        batch.write();
+        writer.writeEntries(entries);
+        boolean isLast = page.nextKey() == null;
         if (isLast) {
-            store.flush();
+            writer.commit();
         }
+        return isLast;
     }
 }

@@ -9,14 +9,14 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,24 +35,32 @@ public final class CheckpointServer {
     }
 
     private static final class Transfer {
-        final StateSnapshot snapshot;
+        final CheckpointReader reader;
         Cancellable idleTimer = Cancellable.NONE;
         boolean isReading;
 
-        Transfer(StateSnapshot snapshot) {
-            this.snapshot = snapshot;
+        Transfer(CheckpointReader reader) {
+            this.reader = reader;
         }
     }
 
     private final EventLoop loop;
-    private final StateStore store;
-    private final Source source;
+    private final Function<Fetch, Optional<CheckpointReader>> openReader;
     private final Map<Long, Transfer> transfers = new HashMap<>();
 
-    public CheckpointServer(EventLoop loop, StateStore store, Source source) {
+    /** Serves what {@code openReader} returns, without blocking, for the first request of a transfer. */
+    public CheckpointServer(EventLoop loop, Function<Fetch, Optional<CheckpointReader>> openReader) {
         this.loop = loop;
-        this.store = store;
-        this.source = source;
+        this.openReader = openReader;
+    }
+
+    /** Serves the entries of {@code store} under the requested prefix. */
+    public CheckpointServer(EventLoop loop, StateStore store, Source source) {
+        this(
+                loop,
+                fetch -> source.canServe(fetch.prefix(), fetch.minimumCut())
+                        ? Optional.of(CheckpointReader.ofPrefix(store, fetch.prefix()))
+                        : Optional.empty());
     }
 
     public void onFetch(Fetch fetch, Consumer<Message> responder) {
@@ -71,33 +79,37 @@ public final class CheckpointServer {
             // The snapshot outlives the last page, so that a duplicated request cannot open a different one.
             transfer.idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, () -> {
                 transfers.remove(fetch.transferId());
-                transfer.snapshot.close();
+                closeReader(transfer.reader);
             });
             responder.accept(response);
         };
-        loop.runBlocking(() -> readPage(transfer.snapshot, fetch), finish, failure -> {
+        loop.runBlocking(() -> readPage(transfer.reader, fetch), finish, failure -> {
             LOG.warn("Cannot read the checkpoint for transfer {}", fetch.transferId(), failure);
             finish.accept(new Refused());
         });
     }
 
     private @Nullable Transfer findOrOpenTransfer(Fetch fetch) {
-        Transfer transfer = transfers.get(fetch.transferId());
-        if (transfer == null
-                && fetch.fromKey() == null
-                && transfers.size() < MAX_TRANSFERS
-                && source.canServe(fetch.prefix(), fetch.minimumCut())) {
-            transfer = new Transfer(store.openSnapshot());
-            transfers.put(fetch.transferId(), transfer);
+        if (!transfers.containsKey(fetch.transferId()) && fetch.fromKey() == null && transfers.size() < MAX_TRANSFERS) {
+            openReader.apply(fetch).ifPresent(reader -> transfers.put(fetch.transferId(), new Transfer(reader)));
         }
-        return transfer;
+        return transfers.get(fetch.transferId());
     }
 
-    private static Entries readPage(StateSnapshot snapshot, Fetch fetch) {
+    private void closeReader(CheckpointReader reader) {
+        loop.runBlocking(
+                () -> {
+                    reader.close();
+                    return true;
+                },
+                _ -> {},
+                failure -> LOG.warn("Cannot close a checkpoint", failure));
+    }
+
+    private static Entries readPage(CheckpointReader reader, Fetch fetch) throws IOException {
         ByteWriter entries = new ByteWriter();
         AtomicReference<byte[]> nextKey = new AtomicReference<>();
-        byte[] from = Objects.requireNonNullElse(fetch.fromKey(), fetch.prefix());
-        snapshot.scan(from, KeyCodec.prefixEnd(fetch.prefix()), false, (key, value) -> {
+        reader.scan(fetch.fromKey(), (key, value) -> {
             if (entries.size() >= PAGE_BYTES) {
                 nextKey.set(key);
                 return false;

@@ -2,8 +2,7 @@ package io.lockstep.testing.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.storage.RocksStateStoreFactory;
-import io.lockstep.storage.StateStore;
+import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.testing.StoredText;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
@@ -47,11 +46,7 @@ class VerifyIT {
             assertThat(attempt).as("restarts until a checkpoint holds the row").isLessThan(5);
             Thread.sleep(Duration.ofSeconds(2L * attempt));
             cluster.killNode(nodeId);
-            try (RocksStateStoreFactory stores = new RocksStateStoreFactory(
-                            cluster.getDataDirectory(nodeId).resolve("stores"), 64 << 20);
-                    StateStore store = stores.open("views-1")) {
-                isPlanted = StoredText.replaceInStore(store);
-            }
+            isPlanted = StoredText.replaceInViewFiles(new SystemDisk(cluster.getDataDirectory(nodeId)));
             cluster.startStoppedNodes();
         }
     }

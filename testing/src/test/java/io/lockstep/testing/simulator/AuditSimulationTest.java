@@ -11,6 +11,7 @@ import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
 import io.lockstep.testing.StoredText;
 import io.lockstep.testing.simulator.SqlClient.Response;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -73,12 +74,11 @@ class AuditSimulationTest {
     }
 
     @Test
-    void repairsDiskThatDiffersFromMemory() {
+    void repairsDiskThatDiffersFromMemory() throws IOException {
         executeSql("INSERT INTO rules VALUES (1, 1, '')");
         executeSql(INSERT_ITEM);
         forceViewCheckpoint();
-        StateStore store = simulation.node(2).getOpenStateStore("views-1");
-        assertThat(StoredText.replaceInStore(store)).isTrue();
+        assertThat(StoredText.replaceInViewFiles(simulation.node(2).disk())).isTrue();
 
         assertThat(executeSql("SELECT lockstep.verify('labels')").getFirst()).contains("node 2", "on disk differ");
         assertRepaired(List.of("7,original"));

@@ -1,22 +1,61 @@
 package io.lockstep.view.durability;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.StreamPosition;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.storage.block.BlockSnapshot;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.TableManifest;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * The root record of a replica's stored state. Writing it commits the blocks that it names.
+ * The root record of a replica's stored state.
  *
  * @param position the first frame that the blocks do not reflect, which may be in the middle of a cut
- * @param nextDiskId blocks from this id belong to no checkpoint
+ * @param nextDiskId the lowest id that neither a block nor this record uses
  */
 public record Checkpoint(int formatVersion, StreamPosition position, long nextDiskId, List<TableManifest> tables) {
-    static final int FORMAT_VERSION = 1;
+    /** Also covers the format of the blocks. A replica discards stored state of another version. */
+    static final int FORMAT_VERSION = 2;
+
+    static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
 
     public static Checkpoint createEmpty(long startCut, IndexLayout layout) {
         return new Checkpoint(
                 FORMAT_VERSION, new StreamPosition(startCut, 0), 1, IndexTables.createEmptyManifests(layout));
+    }
+
+    /** Returns the record that is stored in the root blocks of {@code snapshot}, if there are any. Blocks. */
+    static Optional<Checkpoint> read(BlockSnapshot snapshot) throws IOException {
+        if (snapshot.getRootIds().length == 0) {
+            return Optional.empty();
+        }
+        ByteWriter encoded = new ByteWriter();
+        for (long id : snapshot.getRootIds()) {
+            encoded.writeBytes(snapshot.readBlock(id));
+        }
+        Checkpoint checkpoint = CODEC.decode(encoded.toByteArray());
+        checkState(
+                checkpoint.formatVersion() == FORMAT_VERSION,
+                "view checkpoint has format version %s, expected %s",
+                checkpoint.formatVersion(),
+                FORMAT_VERSION);
+        return Optional.of(checkpoint);
+    }
+
+    /** Returns the disk ids of all the blocks of the tables, and {@code rootIds}, in ascending order. */
+    long[] listUsedIds(long[] rootIds) {
+        long[] ids = Longs.concat(Stream.concat(tables.stream().map(TableManifest::diskIds), Stream.of(rootIds))
+                .toArray(long[][]::new));
+        Arrays.sort(ids);
+        return ids;
     }
 }

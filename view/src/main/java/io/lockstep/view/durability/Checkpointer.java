@@ -1,66 +1,60 @@
 package io.lockstep.view.durability;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Comparators;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.storage.block.BlockStore;
 import io.lockstep.view.memory.Arena;
-import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.IndexTables;
-import io.lockstep.view.table.TableManifest;
-import io.lockstep.view.table.VersionedTable;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Makes the applied frames of one replica durable, with one write at a time off the event loop. */
+/**
+ * Makes the applied frames of one replica durable: it logs them continuously, and replaces the log with a checkpoint
+ * when that is worth its cost. A checkpoint is paced, so that it does not delay the fsync of the Raft log. See
+ * journal/background-storage.md.
+ */
 public final class Checkpointer {
-    private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
-    private static final long LOG_INTERVAL_NANOS = SECONDS.toNanos(2);
     /** Bounds the replay time after a crash. */
     private static final long MAX_LOG_BYTES = 128L << 20;
     /** A checkpoint waits until it writes at most this many bytes for each byte of the log that it replaces. */
     private static final int MAX_WRITE_AMPLIFICATION = 2;
 
     private static final int MANIFEST_COST_PER_BLOCK = 64;
+    /** The pause after each slice of 1 MiB, unless something waits for the checkpoint. */
+    private static final long SLICE_PAUSE_NANOS = MILLISECONDS.toNanos(30);
 
     private final EventLoop loop;
     private final Arena arena;
-    private final CheckpointStore store;
+    private final BlockStore store;
     private final FrameLog log;
     private final IndexTables tables;
     private final long bufferBytes;
-    private final Consumer<@Nullable Exception> onWriteFinished;
-    private List<Frame> unloggedFrames = new ArrayList<>();
-    private long unloggedBytes;
+    private final BackgroundWriter logAppends;
+    private final BackgroundWriter checkpointSlices;
+    private final LogWriter logWriter;
     private long bytesSinceCheckpoint;
-    private long lastWriteNanos;
     private long nextDiskId;
     private StreamPosition checkpointPosition;
     private StreamPosition durablePosition;
-    private boolean isReplaying = true;
+    private CheckpointWrite.Phase phase = CheckpointWrite.Phase.FINISHED;
+    private boolean hasCapturedBlocks;
     private boolean isCheckpointRequested;
-    private boolean isWriting;
-    private @Nullable Runnable retry;
+    private boolean isUrgent;
 
     /**
      * Continues from {@code checkpoint}.
      *
      * @param bufferBytes the most frames to hold in memory while a write is in progress
-     * @param onWriteFinished receives the failure, if any, of each write
+     * @param onWriteFinished follows each write, and receives a failure if the stored state cannot be used any more
      */
     public Checkpointer(
             EventLoop loop,
             Arena arena,
-            CheckpointStore store,
+            BlockStore store,
             FrameLog log,
             IndexTables tables,
             Checkpoint checkpoint,
@@ -72,11 +66,12 @@ public final class Checkpointer {
         this.log = log;
         this.tables = tables;
         this.bufferBytes = bufferBytes;
-        this.onWriteFinished = onWriteFinished;
         nextDiskId = checkpoint.nextDiskId();
         checkpointPosition = checkpoint.position();
         durablePosition = checkpoint.position();
-        lastWriteNanos = loop.nowNanos();
+        logAppends = new BackgroundWriter(loop, onWriteFinished);
+        checkpointSlices = new BackgroundWriter(loop, onWriteFinished);
+        logWriter = new LogWriter(loop, log, logAppends, bufferBytes, this::advanceDurablePosition);
     }
 
     public StreamPosition getCheckpointPosition() {
@@ -88,12 +83,18 @@ public final class Checkpointer {
         return durablePosition;
     }
 
+    /** Returns whether a checkpoint is making progress toward blocks that can be evicted. */
     public boolean isWriting() {
-        return isWriting;
+        return hasCapturedBlocks && !checkpointSlices.isFailing();
+    }
+
+    /** Returns whether another thread is using the files or the captured blocks. */
+    public boolean isUsingDisk() {
+        return logAppends.isRunning() || checkpointSlices.isRunning();
     }
 
     public boolean isFull() {
-        return unloggedBytes >= bufferBytes;
+        return logWriter.isFull();
     }
 
     public void requestCheckpoint() {
@@ -102,113 +103,79 @@ public final class Checkpointer {
 
     public void addFrame(Frame frame) {
         bytesSinceCheckpoint += frame.sizeBytes();
-        if (!isReplaying) {
-            unloggedFrames.add(frame);
-            unloggedBytes += frame.sizeBytes();
-        }
+        logWriter.addFrame(frame);
     }
 
     /** Records that the log ends at {@code position}, and that later frames are new. */
     public void finishReplay(StreamPosition position) {
-        isReplaying = false;
+        logWriter.finishReplay();
         advanceDurablePosition(position);
     }
 
-    /** Starts a write if one is due. The tables reflect exactly the frames before {@code position}. */
-    public void writeIfDue(StreamPosition position) {
-        boolean isIntervalOver = loop.nowNanos() - lastWriteNanos >= LOG_INTERVAL_NANOS;
-        if (isWriting || !(isIntervalOver || isCheckpointRequested || unloggedBytes >= bufferBytes / 4)) {
-            return;
+    /**
+     * Starts the writes that are due. No other method uses the tables, which reflect exactly the frames before
+     * {@code position}.
+     */
+    public void writeIfDue(StreamPosition position, boolean isMemoryShort) {
+        logWriter.appendIfDue();
+        if (hasCapturedBlocks && phase != CheckpointWrite.Phase.WRITING) {
+            hasCapturedBlocks = false;
+            tables.listTables().forEach(table -> table.getBlocks().finishCheckpoint());
         }
-        if (retry != null) {
-            if (isIntervalOver) {
-                retry.run();
-            }
-        } else if (isCheckpointRequested || isLogTooLong()) {
-            writeCheckpoint(position);
-        } else if (!unloggedFrames.isEmpty()) {
-            List<Frame> frames = takeUnloggedFrames();
-            startWrite(() -> log.append(frames), () -> advanceDurablePosition(position));
+        boolean isDue = isCheckpointRequested || isLogTooLong();
+        isUrgent = isMemoryShort || (isDue && phase != CheckpointWrite.Phase.FINISHED);
+        if (isDue && phase == CheckpointWrite.Phase.FINISHED) {
+            startCheckpoint(position);
         }
+    }
+
+    /** Starts no further write. */
+    public void close() {
+        logAppends.close();
+        checkpointSlices.close();
     }
 
     private boolean isLogTooLong() {
+        if (bytesSinceCheckpoint < bufferBytes) {
+            return false;
+        }
         long checkpointCost = tables.sumOverBlockTables(
                 blocks -> blocks.getDirtyBytes() + (long) MANIFEST_COST_PER_BLOCK * blocks.getIdLimit());
-        return bytesSinceCheckpoint
-                >= Math.min(MAX_LOG_BYTES, Math.max(bufferBytes, checkpointCost / MAX_WRITE_AMPLIFICATION));
+        return bytesSinceCheckpoint >= Math.min(MAX_LOG_BYTES, checkpointCost / MAX_WRITE_AMPLIFICATION);
     }
 
-    private void writeCheckpoint(StreamPosition position) {
-        List<BlockTable.Capture> captures = new ArrayList<>();
-        List<Supplier<TableManifest>> manifests = new ArrayList<>();
-        for (VersionedTable table : tables.listTables()) {
-            BlockTable.Capture capture = table.getBlocks().captureCheckpoint(nextDiskId);
-            Function<long[], TableManifest> buildManifest = table.captureManifest();
-            nextDiskId += capture.dirtyAddresses().length;
-            captures.add(capture);
-            manifests.add(() -> buildManifest.apply(capture.diskIds()));
-        }
+    private void startCheckpoint(StreamPosition position) {
+        var write = new CheckpointWrite(store, arena, tables, position, nextDiskId);
+        nextDiskId = write.getNextDiskId();
+        phase = CheckpointWrite.Phase.WRITING;
+        hasCapturedBlocks = true;
         isCheckpointRequested = false;
         bytesSinceCheckpoint = 0;
-        takeUnloggedFrames();
-        long endDiskId = nextDiskId;
-        boolean coversLog = !isReplaying;
-        startWrite(
+        startSlice(write, logWriter.startNextFile());
+    }
+
+    private void startSlice(CheckpointWrite write, long firstNeededLogNumber) {
+        checkpointSlices.startWrite(
                 () -> {
-                    store.write(
-                            new Checkpoint(
-                                    Checkpoint.FORMAT_VERSION,
-                                    position,
-                                    endDiskId,
-                                    manifests.stream().map(Supplier::get).toList()),
-                            captures,
-                            arena);
-                    if (coversLog) {
-                        log.delete();
+                    CheckpointWrite.Phase reached = write.writeSlice();
+                    if (reached == CheckpointWrite.Phase.FINISHED) {
+                        log.deleteBefore(firstNeededLogNumber);
                     }
+                    return reached;
                 },
-                () -> {
-                    tables.listTables().forEach(table -> table.getBlocks().finishCheckpoint());
-                    checkpointPosition = position;
-                    advanceDurablePosition(position);
+                reached -> {
+                    phase = reached;
+                    if (reached != CheckpointWrite.Phase.WRITING) {
+                        checkpointPosition = write.getPosition();
+                        advanceDurablePosition(checkpointPosition);
+                    }
+                    if (reached != CheckpointWrite.Phase.FINISHED) {
+                        loop.schedule(isUrgent ? 0 : SLICE_PAUSE_NANOS, () -> startSlice(write, firstNeededLogNumber));
+                    }
                 });
     }
 
     private void advanceDurablePosition(StreamPosition position) {
         durablePosition = Comparators.max(durablePosition, position);
-    }
-
-    private List<Frame> takeUnloggedFrames() {
-        List<Frame> frames = unloggedFrames;
-        unloggedFrames = new ArrayList<>();
-        unloggedBytes = 0;
-        return frames;
-    }
-
-    private interface Write {
-        void run() throws IOException;
-    }
-
-    private void startWrite(Write write, Runnable onSuccess) {
-        isWriting = true;
-        retry = null;
-        lastWriteNanos = loop.nowNanos();
-        loop.runInBackground(
-                () -> {
-                    write.run();
-                    return true;
-                },
-                _ -> {
-                    isWriting = false;
-                    onSuccess.run();
-                    onWriteFinished.accept(null);
-                },
-                failure -> {
-                    LOG.warn("Cannot write view state; retrying: {}", failure.toString());
-                    isWriting = false;
-                    retry = () -> startWrite(write, onSuccess);
-                    onWriteFinished.accept(failure);
-                });
     }
 }

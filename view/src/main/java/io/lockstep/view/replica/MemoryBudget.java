@@ -15,8 +15,8 @@ public final class MemoryBudget {
     private static final int MIN_SLAB_BYTES = 16 << 10;
     private static final int MAX_SLAB_BYTES = 32 << 20;
     private static final int SLABS_PER_BUDGET = 64;
-    /** The slot, the disk id and the share of a directory, which stay in memory for an evicted block. */
-    private static final int METADATA_BYTES_PER_BLOCK = 40;
+    /** The slot, the disk id, the file index and the share of a directory, which stay in memory for an evicted block. */
+    private static final int METADATA_BYTES_PER_BLOCK = 52;
 
     private static final double EVICTION_THRESHOLD = 0.9;
     private static final double PRELOAD_THRESHOLD = 0.88;
@@ -49,6 +49,11 @@ public final class MemoryBudget {
 
     boolean canPreload() {
         return !exceeds(PRELOAD_THRESHOLD);
+    }
+
+    /** Returns whether eviction is failing to keep the memory at its threshold. */
+    boolean isNearlyExhausted() {
+        return exceeds((1 + EVICTION_THRESHOLD) / 2);
     }
 
     public boolean isExhausted() {

@@ -9,11 +9,10 @@ import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.protocol.stream.Subscription;
-import io.lockstep.storage.StorageException;
 import io.lockstep.view.durability.Checkpoint;
-import io.lockstep.view.durability.CheckpointStore;
 import io.lockstep.view.durability.Checkpointer;
 import io.lockstep.view.durability.FrameLog;
+import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
@@ -46,7 +45,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final DataflowDefinition definition;
     private final StreamId streamId;
     private final Owner owner;
-    private final CheckpointStore store;
+    private final ReplicaStore store;
     private final FrameLog log;
     private final IndexTables tables;
 
@@ -71,6 +70,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
             ReplicaContext context,
             DataflowDefinition definition,
             PartitionKey key,
+            ReplicaStore store,
             IndexTables tables,
             Checkpoint checkpoint,
             Owner owner) {
@@ -79,14 +79,14 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         this.tables = tables;
         this.owner = owner;
         streamId = StreamId.ofViewPartition(key.dataflowId(), key.partition(), definition.projectorPartitions());
-        store = new CheckpointStore(context.store(), key);
-        log = new FrameLog(context.runtime().disk(), key);
+        this.store = store;
+        log = store.createLog();
         nextPosition = checkpoint.position();
         retentionTask = context.history().createRetentionTask(tables);
         checkpointer = new Checkpointer(
                 context.loop(),
                 context.memory().getReclaimer().getArena(),
-                store,
+                store.getBlocks(),
                 log,
                 tables,
                 checkpoint,
@@ -139,6 +139,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** Stops serving and applying. The memory stays allocated until {@link #tryRelease} succeeds. */
     void close() {
         tables.setAvailability(Availability.CLOSED);
+        checkpointer.close();
         if (subscription != null) {
             subscription.close();
         }
@@ -146,7 +147,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     /** Frees the memory of a closed writer, or returns false while it still uses the disk. */
     boolean tryRelease() {
-        if (isReading || checkpointer.isWriting()) {
+        if (isReading || checkpointer.isUsingDisk()) {
             return false;
         }
         tables.listTables().forEach(table -> table.getBlocks().close());
@@ -209,7 +210,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private void writeIfDue() {
         if (!hasPendingChanges) {
-            checkpointer.writeIfDue(nextPosition);
+            checkpointer.writeIfDue(nextPosition, context.memory().isNearlyExhausted());
         }
     }
 
@@ -306,7 +307,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private void onWriteFinished(@Nullable Exception failure) {
         runGuarded(() -> {
-            if (failure instanceof StorageException storageFailure && storageFailure.isCorruption()) {
+            if (failure != null) {
                 owner.onCorruption(failure);
             }
         });

@@ -13,14 +13,14 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.transfer.CheckpointDownload;
+import io.lockstep.protocol.transfer.CheckpointReader;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
-import io.lockstep.storage.StorageException;
 import io.lockstep.view.durability.Checkpoint;
-import io.lockstep.view.durability.CheckpointStore;
+import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.durability.Checkpointer;
-import io.lockstep.view.durability.FrameLog;
+import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
@@ -28,6 +28,7 @@ import io.lockstep.view.table.PartitionKey;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private final DataflowDefinition definition;
     private final PartitionKey key;
     private final IndexLayout layout;
-    private final CheckpointStore store;
+    private final ReplicaStore store;
     private State state = State.RECOVER;
     private @Nullable ReplicaWriter writer;
     private @Nullable String failure;
@@ -81,16 +82,9 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         this.definition = definition;
         key = new PartitionKey(definition.id(), partition);
         layout = IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
-        store = new CheckpointStore(context.store(), key);
+        store = new ReplicaStore(context.runtime().disk(), key);
         retryAtNanos = context.loop().nowNanos();
         holdUntilNanos = retryAtNanos;
-    }
-
-    /** Blocks until the checkpoint and the frame log of a replica are deleted. */
-    public static boolean deleteStoredState(ReplicaContext context, PartitionKey key) throws IOException {
-        new FrameLog(context.runtime().disk(), key).delete();
-        new CheckpointStore(context.store(), key).delete();
-        return true;
     }
 
     public @Nullable ReplicaWriter findWriter() {
@@ -120,9 +114,9 @@ public final class ViewReplica implements ReplicaWriter.Owner {
             writer = null;
             switch (state) {
                 case RECOVER -> recover();
-                case DISCARD -> runBlocking(() -> deleteStoredState(context, key), _ -> enter(State.COPY));
+                case DISCARD -> runBlocking(this::deleteStoredState, _ -> enter(State.COPY));
                 case COPY -> copySibling();
-                case REMOVE -> runBlocking(() -> deleteStoredState(context, key), _ -> enter(State.REMOVED));
+                case REMOVE -> runBlocking(this::deleteStoredState, _ -> enter(State.REMOVED));
                 case RUN, REMOVED -> {}
             }
         }
@@ -148,20 +142,21 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         holdUntilNanos = context.loop().nowNanos() + TRANSFER_HOLD_NANOS;
     }
 
-    /** Returns whether projectors still retain the frames after the stored checkpoint, and otherwise starts a newer one. */
-    public boolean prepareTransfer() {
+    /** Opens the stored checkpoint if projectors still retain the frames after it, and otherwise starts a newer one. */
+    public Optional<CheckpointReader> prepareTransfer() {
         ReplicaWriter running = findWriter();
         if (running == null || !running.isFollowingStream()) {
-            return false;
+            return Optional.empty();
         }
         Checkpointer checkpointer = running.getCheckpointer();
         StreamPosition position = checkpointer.getCheckpointPosition();
         boolean isReady = position.cut() > reportedCheckpointCut
                 && !position.equals(new StreamPosition(definition.startCut().number(), 0));
-        if (!isReady && !checkpointer.isWriting()) {
+        if (!isReady) {
             running.requestCheckpoint();
+            return Optional.empty();
         }
-        return isReady;
+        return Optional.of(new CheckpointTransfer.Reader(store.getBlocks()));
     }
 
     /** Answers {@link ViewMessage.VerifyStorage}. */
@@ -211,9 +206,6 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         LOG.error("Discarding {} of view {}", key, definition.relationName(), cause);
         context.runtime().metrics().counter("lockstep.view.corruptions").increment();
         quarantine("its state is unreadable: " + cause);
-        if (cause instanceof StorageException storageFailure && storageFailure.isCorruption()) {
-            context.onStoreCorrupted().run();
-        }
     }
 
     private void enter(State next) {
@@ -222,6 +214,11 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         }
         state = next;
         context.requestStep().run();
+    }
+
+    private boolean deleteStoredState() throws IOException {
+        store.delete();
+        return true;
     }
 
     private void recover() {
@@ -233,7 +230,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                     store,
                     checkpoint.tables(),
                     Math.max(startCut, checkpoint.position().cut() - 1));
-            writer = new ReplicaWriter(context, definition, key, tables, checkpoint, this);
+            writer = new ReplicaWriter(context, definition, key, store, tables, checkpoint, this);
             failure = null;
             enter(State.RUN);
         });
@@ -252,7 +249,8 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         }
         isBusy = true;
         Address sibling = Service.VIEW.addressOn(siblingIds.get(Math.floorMod(copyAttemptCount++, siblingIds.size())));
-        CheckpointDownload.start(context.rpc(), sibling, context.store(), store.getPrefix(), 0, isCopied -> {
+        var target = new CheckpointTransfer.Writer(store.getBlocks());
+        CheckpointDownload.start(context.rpc(), sibling, target, CheckpointTransfer.encodePrefix(key), 0, isCopied -> {
             isBusy = false;
             if (isCopied && state == State.COPY) {
                 enter(State.RECOVER);

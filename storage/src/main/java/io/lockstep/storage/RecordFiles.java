@@ -1,4 +1,4 @@
-package io.lockstep.controller.state;
+package io.lockstep.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 

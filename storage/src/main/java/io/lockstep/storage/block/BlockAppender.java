@@ -1,0 +1,98 @@
+package io.lockstep.storage.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lockstep.runtime.Disk;
+import io.lockstep.runtime.DiskFile;
+import io.lockstep.runtime.codec.ByteWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes blocks into new {@link BlockFile}s, which {@link BlockStore#commit} makes readable. Blocking. After a failure, start another appender. */
+public final class BlockAppender {
+    private final Disk disk;
+    private final String directory;
+    private final int maxFileBytes;
+    private final LongSupplier fileNumbers;
+    private final List<BlockFile> finishedFiles = new ArrayList<>();
+    private final ByteWriter unwritten = new ByteWriter();
+    private final ByteWriter index = new ByteWriter();
+    private @Nullable DiskFile file;
+    private long fileNumber;
+    private long firstId;
+    private long lastId = -1;
+    private int writtenBytes;
+
+    BlockAppender(Disk disk, String directory, int maxFileBytes, LongSupplier fileNumbers) {
+        this.disk = disk;
+        this.directory = directory;
+        this.maxFileBytes = maxFileBytes;
+        this.fileNumbers = fileNumbers;
+    }
+
+    /** Buffers a block until the next {@link #sync}. Ids must ascend. */
+    public void append(long id, byte[] content) throws IOException {
+        checkArgument(id > lastId, "block id %s does not follow %s", id, lastId);
+        if (getFileBytes() >= maxFileBytes || id - firstId >= Integer.MAX_VALUE) {
+            finishFile();
+        }
+        if (file == null) {
+            fileNumber = fileNumbers.getAsLong();
+            file = disk.open(BlockFile.getPath(directory, fileNumber));
+            firstId = id;
+            index.writeLong(id);
+        }
+        lastId = id;
+        BlockFile.writeRecord(unwritten, id, content);
+        index.writeVarLong(id - firstId);
+        index.writeVarInt(getFileBytes());
+    }
+
+    /** Writes the buffered blocks to the device, so that they cannot accumulate and delay another file's fsync. */
+    public void sync() throws IOException {
+        if (file != null) {
+            file.write(writtenBytes, ByteBuffer.wrap(unwritten.array(), 0, unwritten.size()));
+            file.sync();
+            writtenBytes = getFileBytes();
+            unwritten.reset();
+        }
+    }
+
+    /** Completes the open file, if any. */
+    void finishFile() throws IOException {
+        DiskFile finished = file;
+        if (finished == null) {
+            return;
+        }
+        int indexOffset = getFileBytes();
+        BlockFile.writeRecord(unwritten, fileNumber, index.toByteArray());
+        unwritten.writeInt(indexOffset);
+        sync();
+        finished.close();
+        file = null;
+        writtenBytes = 0;
+        index.reset();
+        finishedFiles.add(BlockFile.open(disk, directory, fileNumber));
+    }
+
+    List<BlockFile> getFinishedFiles() {
+        return finishedFiles;
+    }
+
+    void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+        for (BlockFile finished : finishedFiles) {
+            finished.release();
+        }
+    }
+
+    private int getFileBytes() {
+        return Math.addExact(writtenBytes, unwritten.size());
+    }
+}

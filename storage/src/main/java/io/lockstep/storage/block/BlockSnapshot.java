@@ -1,0 +1,55 @@
+package io.lockstep.storage.block;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The content of a {@link BlockStore} at one commit. It keeps its files readable until it is closed. Thread-safe and blocking. */
+public final class BlockSnapshot implements Closeable {
+    private final NavigableMap<Long, BlockFile> filesByFirstId = new TreeMap<>();
+    private final long[] rootIds;
+
+    BlockSnapshot(Collection<BlockFile> files, long[] rootIds) {
+        this.rootIds = rootIds;
+        for (BlockFile file : files) {
+            file.retain();
+            filesByFirstId.put(file.getFirstId(), file);
+        }
+    }
+
+    /** Returns the blocks from which the owner finds all the others, or none if nothing has been committed. */
+    public long[] getRootIds() {
+        return rootIds;
+    }
+
+    /** Returns a block that must exist. */
+    public byte[] readBlock(long id) throws IOException {
+        byte[] content = findBlock(id);
+        if (content == null) {
+            throw new IOException("stored block " + id + " is missing");
+        }
+        return content;
+    }
+
+    byte @Nullable [] findBlock(long id) throws IOException {
+        Map.Entry<Long, BlockFile> entry = filesByFirstId.floorEntry(id);
+        return entry == null ? null : entry.getValue().readBlock(id);
+    }
+
+    /** Returns the files in id order. Their id ranges are disjoint. */
+    List<BlockFile> listFiles() {
+        return List.copyOf(filesByFirstId.values());
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (BlockFile file : filesByFirstId.values()) {
+            file.release();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.lockstep.view.durability;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.runtime.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one blocking write at a time off the event loop, and repeats it while it fails with an {@link IOException}. */
+final class BackgroundWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(BackgroundWriter.class);
+    private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(2);
+
+    private final EventLoop loop;
+    private final Consumer<@Nullable Exception> onFinished;
+    private boolean isRunning;
+    private boolean isFailing;
+    private boolean isClosed;
+
+    /** {@code onFinished} follows each attempt, and receives the failures that are not repeated. */
+    BackgroundWriter(EventLoop loop, Consumer<@Nullable Exception> onFinished) {
+        this.loop = loop;
+        this.onFinished = onFinished;
+    }
+
+    /** Returns whether a thread is inside a write. */
+    boolean isRunning() {
+        return isRunning;
+    }
+
+    /** Returns whether the last attempt failed. */
+    boolean isFailing() {
+        return isFailing;
+    }
+
+    <T> void startWrite(Callable<T> write, Consumer<T> onSuccess) {
+        if (isClosed) {
+            return;
+        }
+        isRunning = true;
+        loop.runInBackground(
+                write,
+                result -> {
+                    isRunning = false;
+                    isFailing = false;
+                    onSuccess.accept(result);
+                    onFinished.accept(null);
+                },
+                failure -> {
+                    isRunning = false;
+                    isFailing = true;
+                    if (failure instanceof IOException) {
+                        LOG.warn("Cannot write view state; retrying: {}", failure.toString());
+                        loop.schedule(RETRY_DELAY_NANOS, () -> startWrite(write, onSuccess));
+                    }
+                    onFinished.accept(failure instanceof IOException ? null : failure);
+                });
+    }
+
+    /** Starts no further attempt. */
+    void close() {
+        isClosed = true;
+    }
+}

@@ -1,0 +1,81 @@
+package io.lockstep.view.durability;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamPosition;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.storage.block.BlockWrite;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Collects the applied frames of one replica, and appends them to its {@link FrameLog} off the event loop. */
+final class LogWriter {
+    private static final long INTERVAL_NANOS = SECONDS.toNanos(2);
+
+    private final EventLoop loop;
+    private final FrameLog log;
+    private final BackgroundWriter writer;
+    private final long bufferBytes;
+    private final Consumer<StreamPosition> onDurable;
+    private List<Frame> unloggedFrames = new ArrayList<>();
+    private long unloggedBytes;
+    private long lastWriteNanos;
+    private long fileNumber;
+    private boolean isReplaying = true;
+
+    LogWriter(
+            EventLoop loop,
+            FrameLog log,
+            BackgroundWriter writer,
+            long bufferBytes,
+            Consumer<StreamPosition> onDurable) {
+        this.loop = loop;
+        this.log = log;
+        this.writer = writer;
+        this.bufferBytes = bufferBytes;
+        this.onDurable = onDurable;
+        lastWriteNanos = loop.nowNanos();
+    }
+
+    boolean isFull() {
+        return unloggedBytes >= bufferBytes;
+    }
+
+    void addFrame(Frame frame) {
+        if (!isReplaying) {
+            unloggedFrames.add(frame);
+            unloggedBytes += frame.sizeBytes();
+        }
+    }
+
+    void finishReplay() {
+        isReplaying = false;
+        fileNumber = log.getUnusedFileNumber();
+    }
+
+    /** Returns a file number such that the earlier files hold only frames that have been applied by now. */
+    long startNextFile() {
+        return isReplaying ? 0 : ++fileNumber;
+    }
+
+    void appendIfDue() {
+        boolean isDue = loop.nowNanos() - lastWriteNanos >= INTERVAL_NANOS
+                || unloggedBytes >= Math.min(BlockWrite.SLICE_BYTES, bufferBytes / 4);
+        if (!isDue || unloggedFrames.isEmpty() || writer.isRunning() || writer.isFailing()) {
+            return;
+        }
+        List<Frame> frames = unloggedFrames;
+        long number = fileNumber;
+        unloggedFrames = new ArrayList<>();
+        unloggedBytes = 0;
+        lastWriteNanos = loop.nowNanos();
+        writer.startWrite(
+                () -> {
+                    log.append(number, frames);
+                    return frames.getLast().nextPosition();
+                },
+                onDurable);
+    }
+}

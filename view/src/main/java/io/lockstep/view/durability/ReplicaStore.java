@@ -1,0 +1,100 @@
+package io.lockstep.view.durability;
+
+import io.lockstep.runtime.Disk;
+import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.storage.block.BlockSnapshot;
+import io.lockstep.storage.block.BlockStore;
+import io.lockstep.view.table.BlockSource;
+import io.lockstep.view.table.DiskBlock;
+import io.lockstep.view.table.LoadedBlock;
+import io.lockstep.view.table.PartitionKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The directory of one replica, with its {@link BlockStore} and {@link FrameLog}. Blocking. Any thread may read blocks. */
+public final class ReplicaStore implements BlockSource {
+    private static final String PARENT_DIRECTORY = "views";
+    private static final Pattern DIRECTORY_NAME = Pattern.compile("(\\d+)-(\\d+)");
+
+    private final Disk disk;
+    private final String directory;
+    private final BlockStore blocks;
+
+    public ReplicaStore(Disk disk, PartitionKey key) {
+        this.disk = disk;
+        directory = PARENT_DIRECTORY + "/" + key.dataflowId() + "-" + key.partition();
+        blocks = new BlockStore(disk, directory);
+    }
+
+    /** Returns the replicas that have a directory. */
+    public static List<PartitionKey> listPartitions(Disk disk) throws IOException {
+        return disk.list(PARENT_DIRECTORY).stream()
+                .map(DIRECTORY_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new PartitionKey(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2))))
+                .toList();
+    }
+
+    /** Deletes the replicas of format version 1, which release 0.1.0 kept in a state store. The controller rebuilds them. */
+    public static void deleteObsoleteFormat(Disk disk, StateStoreFactory stores) throws IOException {
+        stores.listNames().stream().filter(name -> name.startsWith("views-")).forEach(stores::delete);
+        deleteDirectory(disk, "view-logs");
+    }
+
+    public BlockStore getBlocks() {
+        return blocks;
+    }
+
+    /** Returns the log, positioned for replay. Does not block. */
+    public FrameLog createLog() {
+        return new FrameLog(disk, directory);
+    }
+
+    @Override
+    public byte @Nullable [] readBlock(long diskId) {
+        try {
+            return blocks.findBlock(diskId);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    /** Reads blocks, and omits those that are absent. */
+    public List<LoadedBlock> loadBlocks(List<DiskBlock> requested) {
+        List<LoadedBlock> loaded = new ArrayList<>(requested.size());
+        for (DiskBlock block : requested) {
+            byte[] bytes = readBlock(block.diskId());
+            if (bytes != null) {
+                loaded.add(new LoadedBlock(block, bytes));
+            }
+        }
+        return loaded;
+    }
+
+    /** Returns the stored checkpoint or else {@code empty}, and deletes the blocks of an interrupted one. */
+    public Checkpoint recover(Checkpoint empty) throws IOException {
+        blocks.recover();
+        try (BlockSnapshot snapshot = blocks.openSnapshot()) {
+            return Checkpoint.read(snapshot).orElse(empty);
+        }
+    }
+
+    /** Durably deletes the log, the checkpoint and the directory. */
+    public void delete() throws IOException {
+        createLog().deleteBefore(Long.MAX_VALUE);
+        blocks.clear();
+        deleteDirectory(disk, directory);
+    }
+
+    private static void deleteDirectory(Disk disk, String directory) throws IOException {
+        for (String name : disk.list(directory)) {
+            disk.delete(directory + "/" + name);
+        }
+        disk.delete(directory);
+    }
+}
