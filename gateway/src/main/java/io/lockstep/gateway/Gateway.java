@@ -2,13 +2,13 @@ package io.lockstep.gateway;
 
 import io.lockstep.gateway.frontend.ClientRegistry;
 import io.lockstep.gateway.frontend.LaneBackend;
-import io.lockstep.gateway.lane.BulkWritePacer;
 import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.lane.NodeResources;
 import io.lockstep.gateway.lane.SequenceCache;
 import io.lockstep.gateway.lane.TokenReporter;
+import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.pgwire.BufferPool;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.pgwire.ScramVerifier;
@@ -116,7 +116,8 @@ public final class Gateway {
                 new AuditClient(runtime, lane, cluster),
                 new CutWaiters(cluster, loop),
                 new TokenReporter(),
-                new BulkWritePacer(loop, cluster, views),
+                new WritePacer(WritePacer.Kind.TRANSACTION, loop, cluster),
+                new WritePacer(WritePacer.Kind.BULK, loop, cluster),
                 resources);
     }
 }

@@ -50,7 +50,8 @@ final class ClusterFeed {
         this.network = network;
         this.view = view;
         this.statusSource = statusSource;
-        this.publisher = new FeedPublisher(endpoint, view.metadata(), view.latestCut(), view::findCut);
+        this.publisher =
+                new FeedPublisher(endpoint, view.metadata(), view.latestCut(), view::findCut, view::viewBacklog);
         this.upstream = new Upstream(endpoint);
         this.schemaChangeNanos = loop.nowNanos();
         this.nextCatchUpNanos = loop.nowNanos();
@@ -72,6 +73,7 @@ final class ClusterFeed {
         if (update.clusterId() != view.metadata().clusterId()) {
             return;
         }
+        view.publishViewBacklog(update.viewBacklog());
         List<MetadataDelta> deltas =
                 update.metadataVersion() > view.metadata().version() ? applyMetadata(update) : List.of();
         if (update.metadataVersion() <= view.metadata().version() && applyCuts(update)) {

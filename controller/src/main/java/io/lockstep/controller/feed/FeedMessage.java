@@ -4,6 +4,7 @@ import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.runtime.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,8 @@ public sealed interface FeedMessage extends Message {
             long baseCutNumber,
             @Nullable Cut baseCut,
             byte[] cuts,
-            long ageNanos)
+            long ageNanos,
+            ViewBacklog viewBacklog)
             implements FeedMessage {}
 
     /** Sent straight to the controller by nodes that lead groups, of which there are at most one per shard. */

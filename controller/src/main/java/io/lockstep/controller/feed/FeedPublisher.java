@@ -9,12 +9,14 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.CutCodec;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +33,23 @@ public final class FeedPublisher {
 
     private final Endpoint endpoint;
     private final LongFunction<@Nullable Cut> cutFinder;
+    private final Supplier<ViewBacklog> backlogSource;
     private final Map<Integer, Long> expiryNanosByNodeId = new LinkedHashMap<>();
     private final List<MetadataDelta> recentDeltas = new ArrayList<>();
     private ClusterMetadata metadata;
     private Cut latestCut;
 
     public FeedPublisher(
-            Endpoint endpoint, ClusterMetadata metadata, Cut latestCut, LongFunction<@Nullable Cut> cutFinder) {
+            Endpoint endpoint,
+            ClusterMetadata metadata,
+            Cut latestCut,
+            LongFunction<@Nullable Cut> cutFinder,
+            Supplier<ViewBacklog> backlogSource) {
         this.endpoint = endpoint;
         this.metadata = metadata;
         this.latestCut = latestCut;
         this.cutFinder = cutFinder;
+        this.backlogSource = backlogSource;
     }
 
     public void subscribe(int nodeId) {
@@ -107,7 +115,8 @@ public final class FeedPublisher {
                 base.number(),
                 base.number() > knownCutNumber ? base : null,
                 CutCodec.encode(base, cuts.subList(1, cuts.size())),
-                ageNanos);
+                ageNanos,
+                backlogSource.get());
     }
 
     /** Returns the available consecutive cuts that end with the latest and start no earlier than {@code firstNumber}. */

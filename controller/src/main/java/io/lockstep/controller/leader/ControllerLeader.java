@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.feed.FeedPublisher;
 import io.lockstep.controller.feed.RelayTree;
+import io.lockstep.controller.leader.dataflow.BacklogMonitor;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.DataflowHealth;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class ControllerLeader {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
     private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+    private static final long BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     private static final long MAINTENANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
     private final Map<Integer, FeedMessage.Join> pendingJoins = new TreeMap<>();
@@ -46,6 +48,7 @@ public final class ControllerLeader {
     private final TentativeChanges tentativeChanges;
     private final DataflowSupervisor supervisor;
     private final RetentionPolicy retention;
+    private final BacklogMonitor backlogMonitor;
     private final CommandExecutor commands;
     private final CommandResponses responses;
     private final FreshCutRounds freshCuts;
@@ -56,9 +59,14 @@ public final class ControllerLeader {
         this.committed = committed;
         endpoint = rpc.endpoint();
         draft = new Draft(endpoint.loop(), committed, log);
-        publisher = new FeedPublisher(
-                endpoint, committed.metadata(), committed.cuts().latestCut(), committed.cuts()::findCut);
         nodes = new NodeTracker(draft.metadata());
+        backlogMonitor = new BacklogMonitor(draft, committed.cuts(), nodes);
+        publisher = new FeedPublisher(
+                endpoint,
+                committed.metadata(),
+                committed.cuts().latestCut(),
+                committed.cuts()::findCut,
+                backlogMonitor::backlog);
         groups = new GroupTracker(draft.metadata(), nodes);
         sessions = new SessionResources(draft, nodes);
         DataflowHealth health = new DataflowHealth(nodes);
@@ -73,6 +81,7 @@ public final class ControllerLeader {
         queries = new StatusQueries(committed, nodes);
         announceLeadership();
         draft.schedule(TICK_NANOS, this::tick);
+        draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
         draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
     }
 
@@ -151,8 +160,13 @@ public final class ControllerLeader {
         tentativeChanges.releaseOrphanedTableLocks();
         supervisor.superviseDataflows();
         retention.advanceRetainedCut();
-        draft.recordViewLag(MILLISECONDS.toNanos(queries.computeCommonLagMillis()));
         draft.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+    }
+
+    private void measureBacklog() {
+        backlogMonitor.measure();
+        draft.recordViewLag(MILLISECONDS.toNanos(backlogMonitor.getCommonLagMillis()));
+        draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
     }
 
     private void admitNode(FeedMessage.Join join) {

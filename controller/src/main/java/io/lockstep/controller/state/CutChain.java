@@ -32,6 +32,15 @@ public final class CutChain {
         return tail.getLast();
     }
 
+    /** Returns the time from the cut after {@code appliedCut} to {@code knownCut}, or 0 if one is not retained. */
+    public long computeLagMillis(long appliedCut, long knownCut) {
+        Cut firstUnapplied = findCut(appliedCut + 1);
+        Cut known = findCut(knownCut);
+        return findCut(appliedCut) == null || firstUnapplied == null || known == null
+                ? 0
+                : Math.max(0, known.timeMicros() - firstUnapplied.timeMicros()) / 1000;
+    }
+
     public @Nullable Cut findCut(long number) {
         return Iterables.getFirst(listCuts(number, 1), null);
     }

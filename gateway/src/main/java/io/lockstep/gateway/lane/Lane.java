@@ -22,5 +22,6 @@ public record Lane(
         AuditClient audits,
         CutWaiters cutWaiters,
         TokenReporter tokenReporter,
-        BulkWritePacer bulkWritePacer,
+        WritePacer transactionPacer,
+        WritePacer bulkWritePacer,
         NodeResources resources) {}

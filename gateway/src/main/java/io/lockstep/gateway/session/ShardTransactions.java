@@ -59,6 +59,7 @@ final class ShardTransactions {
     private final IntSet usedTableIds = new IntArraySet(4);
     private int unsentCallCount;
     private long unsentBytes;
+    private long totalBytes;
 
     private boolean hasFailedStatement;
     /** The error of a write, which stands until a rollback to a savepoint. */
@@ -93,7 +94,9 @@ final class ShardTransactions {
             usedTableIds.add(call.statement().plan().tableId());
             participant.hasWrites |= call.isWrite();
             unsentCallCount++;
-            unsentBytes += call.estimateBytes();
+            long callBytes = call.estimateBytes();
+            unsentBytes += callBytes;
+            totalBytes += callBytes;
         }
     }
 
@@ -143,8 +146,19 @@ final class ShardTransactions {
         Participant first = all.getFirst();
         CompletableFuture<Void> admission = all.size() == 1 && !first.hasWrites
                 ? Futures.DONE
-                : session.token().awaitAdmission(all.size() == 1 ? first.shardId : SessionToken.NO_SHARD);
+                : awaitAdmission(all.size() == 1 ? first.shardId : SessionToken.NO_SHARD);
         return admission.thenCompose(_ -> sendAll(all, true));
+    }
+
+    private CompletableFuture<Void> awaitAdmission(int shardId) {
+        CompletableFuture<Void> pacing = session.lane().transactionPacer().admit(usedTableIds, totalBytes);
+        if (Futures.hasSucceeded(pacing)) {
+            return session.token().awaitAdmission(shardId);
+        }
+        return session.cancellation()
+                .awaitCompletion(pacing)
+                .thenCompose(_ -> pacing)
+                .thenCompose(_ -> session.token().awaitAdmission(shardId));
     }
 
     /** Returns the number of statements in effect under each key. Requires a flush. */

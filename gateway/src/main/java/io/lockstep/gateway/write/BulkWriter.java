@@ -12,6 +12,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.KeyCodec;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -118,7 +119,7 @@ final class BulkWriter {
             if (!busyShards.get(batch.shardId)) {
                 batches.remove();
                 busyShards.set(batch.shardId);
-                Futures.addCallback(awaitViews(), _ -> sendBatch(batch, 1));
+                Futures.addCallback(awaitViews(batch), _ -> sendBatch(batch, 1));
             }
         }
     }
@@ -170,8 +171,9 @@ final class BulkWriter {
                 || failure.sqlState().equals(SqlState.INSUFFICIENT_RESOURCES);
     }
 
-    private CompletableFuture<Void> awaitViews() {
+    private CompletableFuture<Void> awaitViews(Batch batch) {
         return session.cancellation()
-                .awaitCompletion(session.lane().bulkWritePacer().awaitViews(write.tableId()));
+                .awaitCompletion(
+                        session.lane().bulkWritePacer().admit(IntSet.of(write.tableId()), batch.rows.sizeBytes()));
     }
 }

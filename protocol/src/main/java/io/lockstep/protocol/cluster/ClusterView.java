@@ -17,6 +17,8 @@ public interface ClusterView {
     @Nullable
     Cut findCut(long number);
 
+    ViewBacklog viewBacklog();
+
     /** Returns false while this node has lost contact with the controller, so that newer cuts may exist. */
     boolean isConnected();
 

@@ -24,6 +24,15 @@ public record Cut(long number, long catalogVersion, long timeMicros, long[] term
         return indexes[shardId];
     }
 
+    /** Returns the number of log entries that the cut covers in all shards together. */
+    public long countEntries() {
+        long entryCount = 0;
+        for (long index : indexes) {
+            entryCount += index;
+        }
+        return entryCount;
+    }
+
     public boolean covers(int shardId, long index) {
         return indexes[shardId] >= index;
     }

@@ -19,6 +19,7 @@ public final class MutableClusterView implements ClusterView {
     private final List<Listener> metadataListeners = new CopyOnWriteArrayList<>();
     private volatile ClusterMetadata metadata;
     private volatile Cut latestCut;
+    private volatile ViewBacklog viewBacklog = ViewBacklog.EMPTY;
     private volatile boolean connected = true;
 
     public MutableClusterView(ClusterMetadata metadata, Cut cut) {
@@ -40,6 +41,13 @@ public final class MutableClusterView implements ClusterView {
         cutListeners.forEach(Listener::schedule);
     }
 
+    /** Ignores {@code value} unless it is newer than the current one. */
+    public void publishViewBacklog(ViewBacklog value) {
+        if (value.isNewerThan(viewBacklog)) {
+            viewBacklog = value;
+        }
+    }
+
     public void setConnected(boolean value) {
         connected = value;
     }
@@ -58,6 +66,11 @@ public final class MutableClusterView implements ClusterView {
     public @Nullable Cut findCut(long number) {
         Cut cut = recentCuts.get(computeSlot(number));
         return cut != null && cut.number() == number ? cut : null;
+    }
+
+    @Override
+    public ViewBacklog viewBacklog() {
+        return viewBacklog;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
 
@@ -46,6 +47,15 @@ public record IndexLayout(Plan.Project spine, List<SortKey> keys, List<Lookup> l
      */
     public static IndexLayout plan(Plan query, List<SortKey> keys, boolean isFlat, int viewPartitionCount) {
         return LayoutPlanner.planLayout(query, keys, isFlat, viewPartitionCount);
+    }
+
+    /** Returns whether projectors compute a join, so that one changed row can rewrite any number of others. */
+    public boolean hasFlatJoin() {
+        return containsJoin(spine) || lookups.stream().anyMatch(lookup -> containsJoin(lookup.plan()));
+    }
+
+    private static boolean containsJoin(Plan plan) {
+        return plan instanceof Plan.Join || Plans.getInputs(plan).stream().anyMatch(IndexLayout::containsJoin);
     }
 
     public int spineColumnCount() {

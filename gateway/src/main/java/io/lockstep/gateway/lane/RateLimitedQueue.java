@@ -1,0 +1,109 @@
+package io.lockstep.gateway.lane;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/** A token bucket whose waiters proceed in order, and whose rate may change while they wait. */
+final class RateLimitedQueue {
+    private static final double BURST_SECONDS = 0.05;
+    private static final long MIN_TIMER_NANOS = MILLISECONDS.toNanos(1);
+    private static final long MAX_TIMER_NANOS = MILLISECONDS.toNanos(50);
+
+    private record Waiter(long units, CompletableFuture<Void> completion) {}
+
+    private final EventLoop loop;
+    private final Runnable beforeRelease;
+    private final LongConsumer onAcquired;
+
+    /** Bounded by the callers, each of which waits for its earlier requests. */
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    private double unitsPerSecond = 1;
+
+    /** Negative after a request larger than the burst, which the following ones repay. */
+    private double availableUnits;
+
+    private long waitingUnits;
+    private long refillNanos;
+    private boolean isTimerScheduled;
+
+    /** While there are waiters, {@code beforeRelease} runs regularly and may set the rate. */
+    RateLimitedQueue(EventLoop loop, Runnable beforeRelease, LongConsumer onAcquired) {
+        this.loop = loop;
+        this.beforeRelease = beforeRelease;
+        this.onAcquired = onAcquired;
+        refillNanos = loop.nowNanos();
+    }
+
+    double unitsPerSecond() {
+        return unitsPerSecond;
+    }
+
+    void setUnitsPerSecond(double rate) {
+        unitsPerSecond = rate;
+    }
+
+    int waiterCount() {
+        return waiters.size();
+    }
+
+    long estimateDelayNanos() {
+        return toNanos(waitingUnits - availableUnits);
+    }
+
+    boolean tryAcquire(long units) {
+        refill();
+        if (!waiters.isEmpty() || availableUnits < 0) {
+            return false;
+        }
+        acquire(units);
+        return true;
+    }
+
+    CompletableFuture<Void> enqueue(long units) {
+        waiters.add(new Waiter(units, new CompletableFuture<>()));
+        waitingUnits += units;
+        scheduleRelease();
+        return waiters.getLast().completion();
+    }
+
+    private void acquire(long units) {
+        availableUnits -= units;
+        onAcquired.accept(units);
+    }
+
+    private void scheduleRelease() {
+        if (!isTimerScheduled && !waiters.isEmpty()) {
+            isTimerScheduled = true;
+            loop.schedule(Math.clamp(toNanos(-availableUnits), MIN_TIMER_NANOS, MAX_TIMER_NANOS), this::releaseWaiters);
+        }
+    }
+
+    private void releaseWaiters() {
+        refill();
+        beforeRelease.run();
+        while (!waiters.isEmpty() && availableUnits >= 0) {
+            Waiter waiter = waiters.remove();
+            waitingUnits -= waiter.units();
+            acquire(waiter.units());
+            waiter.completion().complete(null);
+        }
+        isTimerScheduled = false;
+        scheduleRelease();
+    }
+
+    private void refill() {
+        long nowNanos = loop.nowNanos();
+        availableUnits = Math.min(
+                availableUnits + (nowNanos - refillNanos) * unitsPerSecond / 1e9, unitsPerSecond * BURST_SECONDS);
+        refillNanos = nowNanos;
+    }
+
+    private long toNanos(double units) {
+        return (long) (units * 1e9 / unitsPerSecond);
+    }
+}

@@ -1,0 +1,24 @@
+package io.lockstep.protocol.cluster;
+
+import java.util.List;
+
+/**
+ * The active dataflows that lag, as the controller last measured them. It travels with the cuts and is not durable.
+ *
+ * @param cutNumber the latest cut at the time of the measurement; with {@code timeMicros} it orders measurements
+ */
+public record ViewBacklog(long cutNumber, long timeMicros, List<Entry> entries) {
+    public static final ViewBacklog EMPTY = new ViewBacklog(0, 0, List.of());
+
+    /**
+     * The slowest view partition of one dataflow, judged by its median replica.
+     *
+     * @param appliedEntriesPerSecond the rate at which it advances through the logs of all shards; 0 if it is stalled
+     * @param hasFanOut whether one row change can cost arbitrarily much, so that fewer writes need not reduce the lag
+     */
+    public record Entry(long dataflowId, long lagMillis, double appliedEntriesPerSecond, boolean hasFanOut) {}
+
+    public boolean isNewerThan(ViewBacklog other) {
+        return cutNumber != other.cutNumber ? cutNumber > other.cutNumber : timeMicros > other.timeMicros;
+    }
+}

@@ -1,0 +1,132 @@
+package io.lockstep.testing.simulator;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Multiset;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Message;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Overloads the view replicas of a simulated cluster, by giving their input a limited bandwidth. */
+class BackpressureSimulationTest {
+    private static final int CLIENT_COUNT = 300;
+    private static final Duration THINK_TIME = Duration.ofMillis(500);
+
+    /** About 200 of this test's rows per second, a third of what the clients offer. */
+    private static final long NANOS_PER_CHANGE = MICROSECONDS.toNanos(5000);
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(simulation, 3, new ClusterSettings(2, 3, 1, 3, 1, 1, 300));
+    private final Map<Integer, Long> busyUntilNanosByNodeId = new HashMap<>();
+    private final Multiset<String> outcomes = com.google.common.collect.HashMultiset.create();
+    private long lastRowId;
+    private boolean isWriting = true;
+
+    @BeforeEach
+    void startCluster() {
+        cluster.startNodesAndWait();
+        assertThat(cluster.executeAndWait(0, "CREATE TABLE events (id bigint PRIMARY KEY)")
+                        .isSuccess())
+                .isTrue();
+        assertThat(cluster.executeAndWait(0, "CREATE TABLE unviewed (id bigint PRIMARY KEY)")
+                        .isSuccess())
+                .isTrue();
+        assertThat(cluster.executeAndWait(0, "CREATE MATERIALIZED VIEW copies AS SELECT id FROM events")
+                        .isSuccess())
+                .isTrue();
+        for (int i = 0; i < CLIENT_COUNT; i++) {
+            scheduleWrite(new SqlClient(cluster, 0));
+        }
+    }
+
+    @Test
+    void overloadKeepsLagBoundedAndRefusesTheExcess() {
+        simulation.network().setInterceptor(this::limitBandwidth);
+        simulation.runFor(Duration.ofSeconds(14));
+        int earlierCommitCount = outcomes.count("committed");
+        outcomes.clear();
+        for (int second = 0; second < 5; second++) {
+            simulation.runFor(Duration.ofSeconds(1));
+            assertThat(queryLong("SELECT max(lag_ms) FROM lockstep.view_positions"))
+                    .isLessThan(1500);
+            assertThat(cluster.executeAndWait(0, "INSERT INTO unviewed VALUES (" + second + ")")
+                            .isSuccess())
+                    .isTrue();
+        }
+
+        assertThat(outcomes.elementSet()).containsOnly("committed", SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(outcomes.count("committed")).isBetween(800, 1200);
+        isWriting = false;
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(queryLong("SELECT count(*) FROM copies"))
+                .isEqualTo(earlierCommitCount + outcomes.count("committed"));
+    }
+
+    @Test
+    void stalledViewsRefuseNoWrite() {
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames ? null : message);
+        simulation.runFor(Duration.ofSeconds(3));
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(outcomes.elementSet()).containsOnly("committed");
+        assertThat(outcomes.size()).isGreaterThan(2800);
+    }
+
+    private long queryLong(String sql) {
+        return Long.parseLong(
+                cluster.executeAndWait(0, sql).results().getFirst().getFirst());
+    }
+
+    private void scheduleWrite(SqlClient client) {
+        simulation.schedule(simulation.random().nextLong(2 * THINK_TIME.toNanos()), () -> {
+            if (isWriting) {
+                var insert = new SqlClient.Statement("INSERT INTO events VALUES ($1)", ++lastRowId);
+                client.execute(List.of(insert), SqlClient.NO_TIMEOUT, response -> {
+                    outcomes.add(response.isSuccess() ? "committed" : response.sqlState());
+                    scheduleWrite(client);
+                });
+            }
+        });
+    }
+
+    private @Nullable Message limitBandwidth(Address sender, Address destination, Message message) {
+        if (!(message instanceof StreamMessage.Frames || message instanceof StreamMessage.Statuses)) {
+            return message;
+        }
+        long startNanos =
+                Math.max(simulation.nowNanos(), busyUntilNanosByNodeId.getOrDefault(destination.nodeId(), 0L));
+        long endNanos = startNanos + 1 + countChanges(message) * NANOS_PER_CHANGE;
+        busyUntilNanosByNodeId.put(destination.nodeId(), endNanos);
+        simulation.schedule(
+                endNanos - simulation.nowNanos(), () -> simulation.network().deliver(sender, destination, message));
+        return null;
+    }
+
+    private static int countChanges(Message message) {
+        int changeCount = 0;
+        for (Frame frame : message instanceof StreamMessage.Frames frames ? frames.frames() : List.<Frame>of()) {
+            for (ChangeReader reader = new ChangeReader(frame.payload()); reader.next(); ) {
+                changeCount++;
+            }
+        }
+        return changeCount;
+    }
+}
