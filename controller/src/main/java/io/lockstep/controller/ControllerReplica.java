@@ -133,7 +133,7 @@ final class ControllerReplica implements StateMachine {
             log.accept(
                     HistoryRestart.createEntry(state, rpc.endpoint().address().nodeId(), bootstrap.lostNodeIds()));
         } else {
-            leader = new ControllerLeader(rpc, state, log);
+            leader = new ControllerLeader(rpc, replication, state, log);
         }
     }
 

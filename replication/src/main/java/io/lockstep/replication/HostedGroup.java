@@ -34,6 +34,9 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     private final SnapshotReceiver snapshotReceiver;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
     private long retentionIndex = Long.MAX_VALUE;
+    /** Proposals after this index wait for the next round. */
+    private long sendableIndex = Long.MAX_VALUE;
+
     private boolean leading;
     private boolean caughtUp;
     private boolean changed;
@@ -127,7 +130,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
                 leading = true;
                 stateMachine.onLeadershipGained(state.term());
             }
-            leader.sendAppends();
+            leader.sendAppends(sendableIndex);
             confirmReads(leader);
         }
     }
@@ -161,8 +164,16 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     public LogPosition propose(byte[] payload) {
         checkState(leading, "%s does not lead", state);
         checkArgument(payload.length > 0, "payload is empty");
-        markChanged();
+        if (sendableIndex == Long.MAX_VALUE) {
+            sendableIndex = log.lastIndex();
+            host.runAtRoundStart(this::releaseProposals);
+        }
         return requireNonNull(replica.leader()).propose(payload);
+    }
+
+    private void releaseProposals() {
+        sendableIndex = Long.MAX_VALUE;
+        markChanged();
     }
 
     @Override

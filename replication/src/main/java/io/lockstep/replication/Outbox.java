@@ -10,28 +10,30 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Collects the messages of all groups into one {@link RaftBatch} per peer. */
 final class Outbox {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final Endpoint endpoint;
+    private final LongSupplier round;
     private final Int2ObjectMap<PendingBatch> batches = new Int2ObjectLinkedOpenHashMap<>();
 
     private static final class PendingBatch {
         final List<RaftMessage> messages = new ArrayList<>();
         long payloadBytes;
-        boolean urgent;
     }
 
-    Outbox(Endpoint endpoint) {
+    Outbox(Endpoint endpoint, LongSupplier round) {
+        this.round = round;
         this.endpoint = endpoint;
     }
 
     void add(int nodeId, RaftMessage message) {
         PendingBatch batch = batches.computeIfAbsent(nodeId, _ -> new PendingBatch());
         batch.messages.add(message);
-        batch.urgent |= !(message instanceof Append append) || append.entries().isEmpty();
+
         batch.payloadBytes += switch (message) {
             case Append append -> sumPayloadBytes(append.entries());
             case CopyResponse response -> sumPayloadBytes(response.entries());
@@ -44,25 +46,15 @@ final class Outbox {
         }
     }
 
-    /** Sends the batches that hold more than new entries: acknowledgements, heartbeats, votes or snapshots. */
-    void flushUrgent() {
-        for (var iterator = batches.int2ObjectEntrySet().iterator(); iterator.hasNext(); ) {
-            Int2ObjectMap.Entry<PendingBatch> entry = iterator.next();
-            if (entry.getValue().urgent) {
-                sendBatch(entry.getIntKey(), entry.getValue());
-                iterator.remove();
-            }
-        }
-    }
-
-    void flushAll() {
+    void flush() {
         batches.forEach(this::sendBatch);
         batches.clear();
     }
 
     private void sendBatch(int nodeId, PendingBatch batch) {
         Address own = endpoint.address();
-        endpoint.send(new Address(nodeId, own.lane(), own.endpointId()), new RaftBatch(batch.messages));
+        endpoint.send(
+                new Address(nodeId, own.lane(), own.endpointId()), new RaftBatch(batch.messages, round.getAsLong()));
     }
 
     private static long sumPayloadBytes(List<LogEntry> entries) {

@@ -4,5 +4,9 @@ import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.runtime.Message;
 import java.util.List;
 
-/** Everything that the groups of one node send to one peer in one loop iteration. */
-public record RaftBatch(List<RaftMessage> messages) implements Message {}
+/**
+ * Everything that the groups of one host send to one peer in one loop iteration.
+ *
+ * @param round the sender's {@link RoundPacer#round}
+ */
+public record RaftBatch(List<RaftMessage> messages, long round) implements Message {}

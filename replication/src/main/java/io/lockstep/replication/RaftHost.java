@@ -7,6 +7,7 @@ import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
 import io.lockstep.replication.raft.RaftTiming;
 import io.lockstep.replication.wal.WriteAheadLog;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
@@ -41,9 +42,11 @@ public final class RaftHost implements ReplicationHost {
     private final Queue<HostedGroup> changedGroups = new ArrayDeque<>();
     private final IntSet unansweredGroupIds = new IntOpenHashSet();
     private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
-    private final FlushPacer pacer = new FlushPacer();
+    private final Queue<Runnable> roundStartTasks = new ArrayDeque<>();
+    private final RoundPacer pacer;
     private boolean passScheduled;
-    private boolean flushTimerSet;
+    private @Nullable Cancellable passTimer;
+    private long passTimerNanos;
     private volatile boolean caughtUp = true;
 
     private RaftHost(NodeRuntime runtime, long endpointId, ReplicationOptions options, WriteAheadLog wal) {
@@ -51,7 +54,9 @@ public final class RaftHost implements ReplicationHost {
         this.loop = runtime.loop(LANE);
         this.options = options;
         this.wal = wal;
-        this.outbox = new Outbox(runtime.network().bind(new Address(nodeId, LANE, endpointId), this::onMessage));
+        this.pacer = new RoundPacer(loop.nowNanos());
+        this.outbox = new Outbox(
+                runtime.network().bind(new Address(nodeId, LANE, endpointId), this::onMessage), pacer::round);
     }
 
     /**
@@ -117,6 +122,26 @@ public final class RaftHost implements ReplicationHost {
         return caughtUp;
     }
 
+    @Override
+    public RoundSchedule roundSchedule() {
+        return pacer;
+    }
+
+    @Override
+    public void scheduleBeforeRound(long delayNanos, Runnable task) {
+        long earliestDelayNanos = delayNanos - pacer.intervalNanos() / 2;
+        if (earliestDelayNanos > 0) {
+            loop.schedule(earliestDelayNanos, () -> runAtRoundStart(task));
+        } else {
+            runAtRoundStart(task);
+        }
+    }
+
+    void runAtRoundStart(Runnable task) {
+        roundStartTasks.add(task);
+        schedulePass();
+    }
+
     int nodeId() {
         return nodeId;
     }
@@ -145,13 +170,19 @@ public final class RaftHost implements ReplicationHost {
 
     private void onMessage(Address sender, Message message) {
         if (message instanceof RaftBatch batch && !options.lostNodeIds().contains(sender.nodeId())) {
+            boolean hasEntries = false;
             for (RaftMessage raftMessage : batch.messages()) {
+                hasEntries |= raftMessage instanceof RaftMessage.Append append
+                        && !append.entries().isEmpty();
                 HostedGroup group = groups.get(raftMessage.groupId());
                 if (group != null) {
                     group.onMessage(sender.nodeId(), raftMessage);
                 } else if (raftMessage instanceof RecoveryQuery) {
                     unansweredGroupIds.add(raftMessage.groupId());
                 }
+            }
+            if (hasEntries) {
+                pacer.recordEntries(sender, batch.round(), loop.nowNanos());
             }
         }
     }
@@ -174,10 +205,18 @@ public final class RaftHost implements ReplicationHost {
     }
 
     private void runPass() {
+        long nowNanos = loop.nowNanos();
+        if (needsRound() && pacer.computeRoundDelayNanos(nowNanos) == 0) {
+            pacer.startRound(nowNanos);
+            while (!roundStartTasks.isEmpty()) {
+                roundStartTasks.remove().run();
+            }
+        }
         for (int remaining = changedGroups.size(); remaining > 0; remaining--) {
             changedGroups.remove().processChanges();
         }
-        flushOutput();
+        outbox.flush();
+        syncIfDue(nowNanos);
         if (changedGroups.isEmpty()) {
             passScheduled = false;
         } else {
@@ -185,23 +224,37 @@ public final class RaftHost implements ReplicationHost {
         }
     }
 
-    private void flushOutput() {
-        long nowNanos = loop.nowNanos();
-        long delayNanos = pacer.computeDelayNanos(nowNanos);
-        if (delayNanos == 0) {
-            outbox.flushAll();
-            if (wal.flush()) {
-                pacer.recordFlush(nowNanos);
+    private boolean needsRound() {
+        return !roundStartTasks.isEmpty() || wal.hasUnwrittenRecords();
+    }
+
+    /** The end of a running fsync causes another pass. */
+    private void syncIfDue(long nowNanos) {
+        if (pacer.isSyncPending()) {
+            long delayNanos = pacer.computeSyncDelayNanos(nowNanos);
+            if (delayNanos > 0) {
+                schedulePassAt(nowNanos + delayNanos);
+                return;
+            } else if (wal.flush()) {
+                pacer.recordSync(nowNanos);
             }
-            return;
         }
-        outbox.flushUrgent();
-        if (!flushTimerSet) {
-            flushTimerSet = true;
-            loop.schedule(delayNanos, () -> {
-                flushTimerSet = false;
-                schedulePass();
-            });
+        if (needsRound() && !pacer.isSyncPending()) {
+            schedulePassAt(nowNanos + pacer.computeRoundDelayNanos(nowNanos));
         }
+    }
+
+    private void schedulePassAt(long deadlineNanos) {
+        if (passTimer != null) {
+            if (passTimerNanos == deadlineNanos) {
+                return;
+            }
+            passTimer.cancel();
+        }
+        passTimerNanos = deadlineNanos;
+        passTimer = loop.schedule(Math.max(0, deadlineNanos - loop.nowNanos()), () -> {
+            passTimer = null;
+            schedulePass();
+        });
     }
 }

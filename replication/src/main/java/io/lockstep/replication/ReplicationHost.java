@@ -34,6 +34,11 @@ public interface ReplicationHost {
     /** Returns false while the disk lags or is almost full. Refuse client writes then; {@code propose} never does. */
     boolean hasWriteCapacity();
 
+    RoundSchedule roundSchedule();
+
+    /** Runs {@code task} at the start of the round nearest to {@code delayNanos}, so that its proposals do not wait. */
+    void scheduleBeforeRound(long delayNanos, Runnable task);
+
     /** Returns whether every added group {@linkplain ReplicatedGroup#isCaughtUp has caught up}. Thread-safe. */
     boolean isCaughtUp();
 }

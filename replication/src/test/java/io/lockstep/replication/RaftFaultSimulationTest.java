@@ -36,9 +36,11 @@ class RaftFaultSimulationTest {
                     && request.chunkIndex() == 1
                     && !injected.getAndSet(true)) {
                 // Two delayed first requests: one of an older transfer, then a duplicate of this transfer's.
-                return new RaftBatch(List.of(
-                        new SnapshotRequest(0, request.transferId() - 1, 0, LogPosition.ZERO),
-                        new SnapshotRequest(0, request.transferId(), 0, LogPosition.ZERO)));
+                return new RaftBatch(
+                        List.of(
+                                new SnapshotRequest(0, request.transferId() - 1, 0, LogPosition.ZERO),
+                                new SnapshotRequest(0, request.transferId(), 0, LogPosition.ZERO)),
+                        0);
             }
             return message;
         });

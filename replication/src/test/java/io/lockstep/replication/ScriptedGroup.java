@@ -186,7 +186,7 @@ final class ScriptedGroup {
         Leader leader = replica.raft.leader();
         if (leader != null) {
             leader.advanceCommitIndex();
-            leader.sendAppends();
+            leader.sendAppends(Long.MAX_VALUE);
             history.recordLeader(replica.state.term(), replica);
             LogPosition committed = history.lastPosition();
             checkState(

@@ -72,8 +72,8 @@ public final class ShardHost implements AutoCloseable {
         Endpoint endpoint = RpcEndpoint.bind(
                         runtime.network(), Service.SHARD.addressOn(runtime.nodeId()), this::onMessage)
                 .endpoint();
-        LeaderServices leaderServices = new LeaderServices(
-                runtime, endpoint, cluster, store, replication::hasWriteCapacity, memoryBytes * 5 / 8);
+        LeaderServices leaderServices =
+                new LeaderServices(runtime, endpoint, cluster, store, replication, memoryBytes * 5 / 8);
         this.context = new ShardReplica.Context(
                 runtime.nodeId(),
                 endpoint,

@@ -17,6 +17,7 @@ import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
@@ -55,10 +56,11 @@ public final class ControllerLeader {
     private final StatusQueries queries;
 
     /** Takes over {@code committed}, which includes the whole log. {@code log} proposes an entry. */
-    public ControllerLeader(RpcEndpoint rpc, ControllerState committed, Consumer<ControllerEntry> log) {
+    public ControllerLeader(
+            RpcEndpoint rpc, ReplicationHost replication, ControllerState committed, Consumer<ControllerEntry> log) {
         this.committed = committed;
         endpoint = rpc.endpoint();
-        draft = new Draft(endpoint.loop(), committed, log);
+        draft = new Draft(endpoint.loop(), replication, committed, log);
         nodes = new NodeTracker(draft.metadata());
         backlogMonitor = new BacklogMonitor(draft, committed.cuts(), nodes);
         publisher = new FeedPublisher(

@@ -79,8 +79,10 @@ final class CutMaker {
                 terms.clone(),
                 indexes.clone());
         uncoveredCommits = false;
-        nextCutNanos = loop.nowNanos()
-                + Math.max(backlogIntervalNanos, CutPacing.computeIntervalNanos(metadata, previous, latestCut));
+        long intervalNanos =
+                Math.max(backlogIntervalNanos, CutPacing.computeIntervalNanos(metadata, previous, latestCut));
+        // A cut may be early to share a replication round, which must not raise the average rate.
+        nextCutNanos = loop.nowNanos() + Math.clamp(computeDelayNanos(), 0, intervalNanos / 2) + intervalNanos;
         return CutCodec.encode(previous, List.of(latestCut));
     }
 }

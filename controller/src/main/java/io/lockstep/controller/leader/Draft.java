@@ -8,6 +8,7 @@ import io.lockstep.controller.state.Ledger;
 import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class Draft {
     private static final int MAX_UNCOMMITTED_ENTRIES = 2;
 
     private final EventLoop loop;
+    private final ReplicationHost replication;
     private final Consumer<ControllerEntry> log;
     private final Ledger ledger;
     private final CutMaker cuts;
@@ -38,7 +40,8 @@ public final class Draft {
     private boolean cutTimerScheduled;
     private boolean closed;
 
-    Draft(EventLoop loop, ControllerState committed, Consumer<ControllerEntry> log) {
+    Draft(EventLoop loop, ReplicationHost replication, ControllerState committed, Consumer<ControllerEntry> log) {
+        this.replication = replication;
         this.loop = loop;
         this.log = log;
         this.ledger = new Ledger(committed.ledger().listAll());
@@ -175,15 +178,11 @@ public final class Draft {
                 || callbacksByUncommittedEntry.size() >= MAX_UNCOMMITTED_ENTRIES) {
             return;
         }
-        long delayNanos = cuts.computeDelayNanos();
-        if (delayNanos <= 0) {
-            requireCut();
-            return;
-        }
         cutTimerScheduled = true;
-        schedule(delayNanos, () -> {
+        replication.scheduleBeforeRound(cuts.computeDelayNanos(), () -> {
             cutTimerScheduled = false;
-            scheduleCut();
+            cutRequired |= cuts.hasUncoveredCommits();
+            flush();
         });
     }
 }

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,11 +21,14 @@ import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds leaders and retransmits requests until they are answered.
@@ -51,6 +55,7 @@ final class RequestDispatcher {
     private final EventLoop loop;
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final Set<SentPlan> sentPlans = new HashSet<>();
+    private final Map<Address, CommitBatcher> batchers = new HashMap<>();
     private long clientId;
     private boolean tickScheduled;
 
@@ -76,7 +81,7 @@ final class RequestDispatcher {
     private void onMessage(Address sender, Message message) {
         switch (message) {
             case Response response -> routes.get(response.result().shardId()).onResponse(response);
-            case LeaderStatus status -> routes.get(status.shardId()).onLeaderStatus(sender.nodeId(), status);
+            case LeaderStatus status -> routes.get(status.shardId()).onLeaderStatus(sender, status);
             case UnknownPlan(int shardId, long sequence) -> routes.get(shardId).onUnknownPlan(sequence);
             default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
         }
@@ -133,6 +138,10 @@ final class RequestDispatcher {
         private final int shardId;
         private final Long2ObjectLinkedOpenHashMap<PendingRequest> pending = new Long2ObjectLinkedOpenHashMap<>();
         private int leaderId = NO_LEADER;
+
+        /** Leads to the most recent leader. */
+        private @Nullable CommitBatcher batcher;
+
         private long term;
         private long lastSequence;
         private long knownIndex;
@@ -172,16 +181,20 @@ final class RequestDispatcher {
         private void send(PendingRequest request, long now) {
             request.sendCount++;
             request.retransmitNanos = now + Math.min(RETRANSMIT_NANOS * request.sendCount, MAX_RETRANSMIT_NANOS);
-            endpoint.send(
-                    Service.SHARD.addressOn(leaderId),
-                    new Request(
-                            shardId,
-                            term,
-                            clientId,
-                            request.sequence,
-                            pending.firstLongKey(),
-                            request.knownIndex,
-                            attachPlans(request)));
+            Request message = new Request(
+                    shardId,
+                    term,
+                    clientId,
+                    request.sequence,
+                    pending.firstLongKey(),
+                    request.knownIndex,
+                    attachPlans(request));
+            // A transaction that already holds its lock must not delay the transactions that wait for it.
+            if (request.operation instanceof Operation.Execute execute && execute.isWholeTransaction()) {
+                requireNonNull(batcher).sendBeforeNextRound(message, now);
+            } else {
+                requireNonNull(batcher).sendNow(message);
+            }
         }
 
         private Operation attachPlans(PendingRequest request) {
@@ -207,6 +220,7 @@ final class RequestDispatcher {
             PendingRequest request = response.term() == term ? pending.remove(response.sequence()) : null;
             if (request != null) {
                 lastContactNanos = loop.nowNanos();
+                requireNonNull(batcher).recordSchedule(response, lastContactNanos);
                 knownIndex = Math.max(knownIndex, response.result().index());
                 request.callback.accept(response.result());
             }
@@ -219,7 +233,8 @@ final class RequestDispatcher {
             }
         }
 
-        void onLeaderStatus(int senderId, LeaderStatus status) {
+        void onLeaderStatus(Address sender, LeaderStatus status) {
+            int senderId = sender.nodeId();
             long now = loop.nowNanos();
             if (status.leaderId() != senderId) {
                 if (senderId == leaderId) {
@@ -229,6 +244,7 @@ final class RequestDispatcher {
             } else if (status.term() >= term) {
                 boolean newTerm = status.term() > term;
                 leaderId = senderId;
+                batcher = batchers.computeIfAbsent(sender, _ -> new CommitBatcher(endpoint, sender));
                 term = status.term();
                 lastContactNanos = now;
                 for (PendingRequest request : pending.values()) {

@@ -29,7 +29,9 @@ public sealed interface ShardMessage extends Message {
             Operation operation)
             implements ShardMessage {}
 
-    record Response(long term, long sequence, ShardResult result) implements ShardMessage {}
+    /** Answers a request, and tells the client when the leader's next replication rounds start. */
+    record Response(long term, long sequence, ShardResult result, long roundDelayMicros, long roundIntervalMicros)
+            implements ShardMessage {}
 
     /** Asks the client to send the request again with its plans. */
     record UnknownPlan(int shardId, long sequence) implements ShardMessage {}

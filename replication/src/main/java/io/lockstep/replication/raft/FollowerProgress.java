@@ -86,15 +86,15 @@ final class FollowerProgress {
         closed = true;
     }
 
-    void sendAppends(long currentReadRound) {
+    void sendAppends(long throughIndex, long currentReadRound) {
         heartbeatDue |= currentReadRound > readRound;
         readRound = currentReadRound;
         if (nextIndex <= log.baseIndex()) {
             startProbing(log.baseIndex());
         }
-        while (!probing && !reading && nextIndex <= log.lastIndex() && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+        while (!probing && !reading && nextIndex <= throughIndex && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
             reading = true;
-            log.read(nextIndex, log.lastIndex(), MAX_APPEND_BYTES, this::onEntriesRead);
+            log.read(nextIndex, throughIndex, MAX_APPEND_BYTES, this::onEntriesRead);
         }
         if (heartbeatDue) {
             // It names the last entry sent, so the follower rejects it if an append was lost.

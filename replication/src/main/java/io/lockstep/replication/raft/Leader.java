@@ -106,14 +106,14 @@ public final class Leader {
         }
     }
 
-    /** Sends the entries and the ReadIndex round that have accumulated since the last call. */
-    public void sendAppends() {
+    /** Sends the unsent entries up to {@code throughIndex}, and the ReadIndex round requested since the last call. */
+    public void sendAppends(long throughIndex) {
         if (readRoundRequested) {
             readRoundRequested = false;
             readRound++;
         }
         for (FollowerProgress follower : followers.values()) {
-            follower.sendAppends(readRound);
+            follower.sendAppends(Math.min(throughIndex, log.lastIndex()), readRound);
         }
         if (transferTarget != null && transferTarget.matchIndex() == log.lastIndex()) {
             state.send(transferTarget.nodeId(), new TimeoutNow(state.groupId, state.term()));

@@ -81,9 +81,16 @@ final class FrameWriter {
         listeners.add(listener);
     }
 
-    /** Starts to write the open frame, unless it is empty or the previous one is still being written. */
+    boolean isOpenFrameEmpty() {
+        return openFrame.size() == WalFormat.FRAME_HEADER_BYTES && listeners.isEmpty();
+    }
+
+    /** Starts to write the open frame, if it is not empty. Returns false if it must wait for the previous one. */
     boolean flush() {
-        if (writing || (openFrame.size() == WalFormat.FRAME_HEADER_BYTES && listeners.isEmpty())) {
+        if (isOpenFrameEmpty()) {
+            return true;
+        }
+        if (writing) {
             return false;
         }
         writing = true;

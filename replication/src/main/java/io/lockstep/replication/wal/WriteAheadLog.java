@@ -87,7 +87,11 @@ public final class WriteAheadLog {
         writer.setIdleListener(listener);
     }
 
-    /** Starts to make all earlier changes durable. Returns false if there are none or a write is in progress. */
+    public boolean hasUnwrittenRecords() {
+        return !writer.isOpenFrameEmpty();
+    }
+
+    /** Starts to make all earlier changes durable. Returns false if some must wait for a write in progress. */
     public boolean flush() {
         if (cachedBytes > options.cacheBytes()) {
             long exemptBytes = options.cacheBytes() / 2 / groups.size();

@@ -1,15 +1,21 @@
 package io.lockstep.shard.leader;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.replication.RoundSchedule;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.ShardStore;
 import io.micrometer.core.instrument.Counter;
-import java.util.function.BooleanSupplier;
 
 /** What the shard leaders of one node share: caches, the admission limit and the way to the network. */
 public final class LeaderServices {
@@ -30,7 +36,7 @@ public final class LeaderServices {
     long activeRequestBytes;
     long openTransactionBytes;
 
-    private final BooleanSupplier hasWriteCapacity;
+    private final ReplicationHost replication;
     private final long memoryBytes;
 
     /** Row caches, key filters, the reference cache and active requests each get a quarter of {@code memoryBytes}. */
@@ -39,13 +45,13 @@ public final class LeaderServices {
             Endpoint endpoint,
             ClusterView cluster,
             ShardStore store,
-            BooleanSupplier hasWriteCapacity,
+            ReplicationHost replication,
             long memoryBytes) {
         this.loop = endpoint.loop();
         this.endpoint = endpoint;
         this.cluster = cluster;
         this.store = store;
-        this.hasWriteCapacity = hasWriteCapacity;
+        this.replication = replication;
         this.memoryBytes = memoryBytes;
         this.readBudget = new ReadBudget(loop);
         this.references = new ReferenceChecker(
@@ -53,6 +59,18 @@ public final class LeaderServices {
         this.commitCounter = runtime.metrics().counter("lockstep.shard.commits");
         this.overloadCounter = runtime.metrics().counter("lockstep.shard.overload.refusals");
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
+    }
+
+    void sendResponse(Address client, long term, long sequence, ShardResult result) {
+        RoundSchedule rounds = replication.roundSchedule();
+        endpoint.send(
+                client,
+                new ShardMessage.Response(
+                        term,
+                        sequence,
+                        result,
+                        NANOSECONDS.toMicros(rounds.computeRoundDelayNanos(loop.nowNanos())),
+                        NANOSECONDS.toMicros(rounds.intervalNanos())));
     }
 
     /** Returns the limit for one leader's row cache, and separately for its key filters. */
@@ -69,6 +87,6 @@ public final class LeaderServices {
     boolean hasCapacity(ActiveRequest request) {
         return activeRequestBytes < memoryBytes / (request.isLarge() ? 8 : 4)
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
-                && (!request.takesLocks() || hasWriteCapacity.getAsBoolean());
+                && (!request.takesLocks() || replication.hasWriteCapacity());
     }
 }

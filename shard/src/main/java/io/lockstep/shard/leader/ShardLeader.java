@@ -3,7 +3,6 @@ package io.lockstep.shard.leader;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.Request;
-import io.lockstep.protocol.shard.ShardMessage.Response;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.ReplicatedGroup;
@@ -56,7 +55,7 @@ public final class ShardLeader {
         if (!client.start(message)) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {
-                services.endpoint.send(sender, new Response(term, message.sequence(), result));
+                services.sendResponse(sender, term, message.sequence(), result);
             }
             return;
         }
@@ -183,7 +182,7 @@ public final class ShardLeader {
             services.activeRequestBytes -= request.sizeBytes;
         }
         request.rememberResult(result);
-        services.endpoint.send(request.sender, new Response(term, request.message.sequence(), result));
+        services.sendResponse(request.sender, term, request.message.sequence(), result);
     }
 
     public void advanceCatalog(long version) {
