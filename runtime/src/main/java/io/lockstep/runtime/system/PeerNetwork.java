@@ -1,15 +1,10 @@
 package io.lockstep.runtime.system;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
+import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
-import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
-import io.lockstep.runtime.MessageHandler;
-import io.lockstep.runtime.Network;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
@@ -28,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes messages to local endpoints by reference, and to other nodes over TCP. */
-final class PeerNetwork implements Network {
+final class PeerNetwork extends AbstractNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
 
     record Metrics(Counter sentFrames, Counter sentBytes, Counter droppedMessages) {}
@@ -36,7 +31,6 @@ final class PeerNetwork implements Network {
     private final PeerSettings settings;
     private final List<SystemEventLoop> loops;
     private final Metrics metrics;
-    private final Map<Address, MessageHandler> handlers = new ConcurrentHashMap<>();
     private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
     /** By loop index; each map belongs to its loop. */
     private final List<Long2ObjectMap<PeerLink>> links = new ArrayList<>();
@@ -45,6 +39,7 @@ final class PeerNetwork implements Network {
     private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
 
     PeerNetwork(PeerSettings settings, List<SystemEventLoop> loops, MeterRegistry registry) {
+        super(settings.nodeId());
         this.settings = settings;
         this.loops = loops;
         this.metrics = new Metrics(
@@ -62,20 +57,14 @@ final class PeerNetwork implements Network {
         return metrics;
     }
 
-    SystemEventLoop loop(int lane) {
+    @Override
+    protected SystemEventLoop loop(int lane) {
         return loops.get(lane % loops.size());
     }
 
     @Override
-    public Endpoint bind(Address address, MessageHandler handler) {
-        checkArgument(address.nodeId() == settings.nodeId(), "%s is not on node %s", address, settings.nodeId());
-        checkState(handlers.putIfAbsent(address, handler) == null, "%s is already bound", address);
-        return new BoundEndpoint(address);
-    }
-
-    @Override
-    public Endpoint bindEphemeral(int lane, MessageHandler handler) {
-        return bind(new Address(settings.nodeId(), lane, nextEphemeralId.getAndIncrement()), handler);
+    protected long allocateEndpointId() {
+        return nextEphemeralId.getAndIncrement();
     }
 
     @Override
@@ -113,50 +102,13 @@ final class PeerNetwork implements Network {
         Sockets.close(channel);
     }
 
-    private void dispatch(Address sender, Address destination, Message message) {
-        MessageHandler handler = handlers.get(destination);
-        if (handler != null) {
-            handler.onMessage(sender, message);
-        }
-    }
-
-    private final class BoundEndpoint implements Endpoint {
-        private final Address address;
-
-        BoundEndpoint(Address address) {
-            this.address = address;
-        }
-
-        @Override
-        public Address address() {
-            return address;
-        }
-
-        @Override
-        public SystemEventLoop loop() {
-            return PeerNetwork.this.loop(address.lane());
-        }
-
-        @Override
-        public void send(Address destination, Message message) {
-            if (destination.nodeId() == address.nodeId()) {
-                PeerNetwork.this.loop(destination.lane()).execute(() -> dispatch(address, destination, message));
-            } else {
-                findLink(destination).send(address, destination, message);
-            }
-        }
-
-        /** Lanes that share a loop here share a link. A peer with another loop count hands messages over itself. */
-        private PeerLink findLink(Address destination) {
-            int lane = destination.lane() % loops.size();
-            long key = (long) destination.nodeId() * loops.size() + lane;
-            return links.get(address.lane() % loops.size())
-                    .computeIfAbsent(key, _ -> new PeerLink(PeerNetwork.this, loop(), destination.nodeId(), lane));
-        }
-
-        @Override
-        public void close() {
-            handlers.remove(address);
-        }
+    /** Lanes that share a loop here share a link. A peer with another loop count hands messages over itself. */
+    @Override
+    protected void sendToPeer(Address sender, Address destination, Message message) {
+        int lane = destination.lane() % loops.size();
+        long key = (long) destination.nodeId() * loops.size() + lane;
+        links.get(sender.lane() % loops.size())
+                .computeIfAbsent(key, _ -> new PeerLink(this, loop(sender.lane()), destination.nodeId(), lane))
+                .send(sender, destination, message);
     }
 }
