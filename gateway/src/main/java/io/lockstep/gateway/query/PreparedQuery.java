@@ -17,7 +17,9 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.KeyRangeEvaluator;
@@ -49,6 +51,12 @@ public final class PreparedQuery {
     private final boolean needsSnapshot;
     private final boolean hasSideEffects;
 
+    /**
+     * The select list of a query without FROM, WHERE or subqueries, which is evaluated within the call. The executor takes
+     * a loop iteration, which would limit a pipeline of {@code set_config} and page read pairs to one per iteration.
+     */
+    private final Evaluator @Nullable [] singleRowOutputs;
+
     /** Prepares {@code plan}. If {@code requiresLatest}, a scan reflects all acknowledged writes in any session. */
     public PreparedQuery(Catalog catalog, Plan plan, boolean requiresLatest) {
         this.catalog = catalog;
@@ -72,6 +80,11 @@ public final class PreparedQuery {
         needsSnapshot = !scansOnce || storedScans.getFirst() instanceof Plan.TableScan;
         hasSideEffects =
                 containsExpression(plan, node -> Expressions.usesSession(node) && Expressions.isVolatile(node));
+        singleRowOutputs = plan instanceof Plan.Project(Plan input, List<Expression> expressions)
+                        && input.equals(Plans.SINGLE_ROW)
+                        && !containsExpression(plan, Expression.Subquery.class::isInstance)
+                ? ExpressionCompiler.compileAll(expressions)
+                : null;
     }
 
     /** Returns the fast form of this query, if it may have one. */
@@ -109,6 +122,10 @@ public final class PreparedQuery {
 
     private CompletableFuture<RowSource> openSource(StatementContext context) {
         Session session = context.session();
+        if (singleRowOutputs != null) {
+            return Futures.call(() -> CompletableFuture.completedFuture(
+                    RowSource.of(List.<Object[]>of(Evaluator.evaluateAll(singleRowOutputs, new Object[0], context)))));
+        }
         if (storedScans.isEmpty()) {
             return CompletableFuture.completedFuture(execute(context, null, Map.of()));
         }

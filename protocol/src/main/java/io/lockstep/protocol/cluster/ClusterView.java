@@ -19,6 +19,16 @@ public interface ClusterView {
 
     ViewBacklog viewBacklog();
 
+    /**
+     * Returns how long before the latest cut the first cut after {@code appliedCut} was made, or {@link Long#MAX_VALUE} if
+     * that cut is no longer recent.
+     */
+    default long computeLagMicros(long appliedCut) {
+        Cut latest = latestCut();
+        Cut firstUnapplied = appliedCut >= latest.number() ? latest : findCut(appliedCut + 1);
+        return firstUnapplied == null ? Long.MAX_VALUE : latest.timeMicros() - firstUnapplied.timeMicros();
+    }
+
     /** Returns false while this node has lost contact with the controller, so that newer cuts may exist. */
     boolean isConnected();
 

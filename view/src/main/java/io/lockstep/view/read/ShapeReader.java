@@ -1,5 +1,7 @@
 package io.lockstep.view.read;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.view.LocalViews;
@@ -23,6 +25,9 @@ final class ShapeReader implements LocalViews.LocalRead {
     record ReadableCut(ReadProgram program, IndexTables tables, long cut) implements Resolution {}
 
     record Unreadable(Reason reason) implements Resolution {}
+
+    /** A read does not wait for a replica that is further behind than this, unless its siblings are too. */
+    private static final long MAX_AWAITED_LAG_MICROS = MILLISECONDS.toMicros(100);
 
     private final ReadShape shape;
     private final ReadService service;
@@ -72,6 +77,11 @@ final class ShapeReader implements LocalViews.LocalRead {
             return new Unreadable(Reason.UNAVAILABLE);
         }
         Resolution resolution = chooseCut(dataflow, tables, request, knownCut);
+        if (!acceptsLag
+                && request.cut() > tables.getPublishedCut()
+                && service.cluster.computeLagMicros(tables.getPublishedCut()) > MAX_AWAITED_LAG_MICROS) {
+            return new Unreadable(Reason.LAGGING);
+        }
         boolean isTooStale = availability == Availability.LAGGING && !acceptsLag && !request.isExactCut();
         return isTooStale && resolution instanceof ReadableCut ? new Unreadable(Reason.LAGGING) : resolution;
     }
