@@ -84,11 +84,12 @@ public final class BuildCoordinator {
         draft.ledger().list(Build.class).forEach(this::advanceBuild);
     }
 
-    /** Rebuilds {@code indexIds} and, like every build, all indexes without an active dataflow. */
-    void startIndexRebuild(List<Integer> indexIds) {
+    /** Rebuilds {@code indexIds} and, like every build, all indexes without an active dataflow. Returns its id. */
+    UUID startIndexRebuild(List<Integer> indexIds) {
         UUID requestId =
                 new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
         advanceBuild(new Build(requestId, null, 0, indexIds, List.of(), 0));
+        return requestId;
     }
 
     /** Replaces a hidden dataflow that cannot continue by one that starts at the latest cut. */

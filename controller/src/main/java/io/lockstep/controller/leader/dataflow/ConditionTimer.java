@@ -13,9 +13,13 @@ final class ConditionTimer {
         this.draft = draft;
     }
 
+    void reset(long dataflowId) {
+        startNanosByDataflowId.remove(dataflowId);
+    }
+
     boolean hasHeld(long dataflowId, boolean condition, long durationNanos) {
         if (!condition) {
-            startNanosByDataflowId.remove(dataflowId);
+            reset(dataflowId);
             return false;
         }
         if (!startNanosByDataflowId.containsKey(dataflowId)) {

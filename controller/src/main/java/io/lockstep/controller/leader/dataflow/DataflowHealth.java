@@ -27,8 +27,8 @@ public final class DataflowHealth {
         this.nodes = nodes;
     }
 
-    /** The live replicas of one partition. A replica that has not reported yet is counted only in {@code liveCount}. */
-    record Partition(int liveCount, int initializedCount, int caughtUpCount, List<String> failures) {
+    /** The replicas of one partition. A live one that has not reported yet is counted only in {@code liveCount}. */
+    record Partition(int downCount, int liveCount, int initializedCount, int caughtUpCount, List<String> failures) {
         boolean isCaughtUp() {
             return caughtUpCount > 0 && caughtUpCount + failures.size() == liveCount;
         }
@@ -67,7 +67,7 @@ public final class DataflowHealth {
                 caughtUpCount += lagCuts <= maxLagCuts ? 1 : 0;
             }
         }
-        return new Partition(liveCount, initializedCount, caughtUpCount, failures);
+        return new Partition(nodeIds.size() - liveCount, liveCount, initializedCount, caughtUpCount, failures);
     }
 
     private List<Partition> assessRole(Dataflow dataflow, Role role, int maxLagCuts) {

@@ -1,6 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
@@ -11,6 +12,7 @@ import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Optional;
@@ -21,31 +23,39 @@ import org.slf4j.LoggerFactory;
 /** Restarts failed builds, rebuilds dataflows that are lost or have outdated partition counts, and drops retired ones. */
 public final class DataflowSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(DataflowSupervisor.class);
+    private static final String NO_USABLE_REPLICA = "a partition has no usable replica";
     private static final long RETIRED_RETENTION_NANOS = SECONDS.toNanos(10);
 
     /** Doubles with each restart of a build. */
     private static final long FAILURE_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
-    /** How long a partition may have no initialized live replica; long enough for a process to restart. */
-    private static final long UNAVAILABLE_TIMEOUT_NANOS = SECONDS.toNanos(15);
+    /** How long a partition's state may be only on nodes that are down; long enough for a process to restart. */
+    private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+    /** How long its live replicas may take to load their state, which costs far less than a rebuild. */
+    private static final long UNINITIALIZED_TIMEOUT_NANOS = MINUTES.toNanos(5);
 
     private final Draft draft;
     private final MetadataEditor metadata;
     private final BuildCoordinator builds;
+    private final AutomaticRebuilds rebuilds;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
     private final ConditionTimer failedTimer;
-    private final ConditionTimer unavailableTimer;
+    private final ConditionTimer downTimer;
+    private final ConditionTimer uninitializedTimer;
     private final ConditionTimer retiredTimer;
 
     public DataflowSupervisor(Draft draft, BuildCoordinator builds, DataflowPlacer placer, DataflowHealth health) {
         this.draft = draft;
         this.metadata = draft.metadata();
         this.builds = builds;
+        this.rebuilds = new AutomaticRebuilds(draft, builds);
         this.placer = placer;
         this.health = health;
         this.failedTimer = new ConditionTimer(draft);
-        this.unavailableTimer = new ConditionTimer(draft);
+        this.downTimer = new ConditionTimer(draft);
+        this.uninitializedTimer = new ConditionTimer(draft);
         this.retiredTimer = new ConditionTimer(draft);
     }
 
@@ -54,6 +64,7 @@ public final class DataflowSupervisor {
         rebuildAfterHistoryRestart();
         metadata.listDataflows(Dataflow.State.BUILDING).forEach(this::superviseHidden);
         builds.advanceBuilds();
+        rebuilds.updateAttempts();
         metadata.listDataflows(Dataflow.State.ACTIVE).forEach(this::superviseActive);
         for (Dataflow dataflow : metadata.listDataflows(Dataflow.State.RETIRED)) {
             if (retiredTimer.hasHeld(dataflow.id(), true, RETIRED_RETENTION_NANOS)) {
@@ -79,7 +90,10 @@ public final class DataflowSupervisor {
                 .filter(candidate -> candidate.dataflowIds().contains(dataflow.id()))
                 .findFirst()
                 .orElse(null);
-        String failure = findFailure(dataflow, build == null ? 0 : build.restartCount());
+        List<Partition> partitions = health.assessAll(dataflow);
+        String failure = partitions.stream().anyMatch(partition -> partition.liveCount() == 0)
+                ? NO_USABLE_REPLICA
+                : findReportedFailure(dataflow, partitions, build == null ? 0 : build.restartCount());
         if (failure != null && build != null) {
             builds.restartDataflow(build, dataflow.id(), failure);
         } else if (failure != null) {
@@ -92,18 +106,28 @@ public final class DataflowSupervisor {
         List<Dataflow> building = metadata.listDataflows(Dataflow.State.BUILDING).stream()
                 .filter(hidden -> !hidden.definition().isChangeFeed())
                 .toList();
-        String reason = findFailure(dataflow, 0);
-        // Repartitioning is not urgent, so it needs memory for only one extra dataflow at a time.
-        if (reason == null && building.isEmpty() && hasOutdatedPartitionCounts(dataflow.definition())) {
-            reason = "the partition counts changed";
+        List<Partition> partitions = health.assessAll(dataflow);
+        // A failed replica can copy a sibling that is down, if that returns in time.
+        String failure = findReportedFailure(
+                dataflow,
+                partitions.stream()
+                        .filter(partition -> partition.downCount() == 0)
+                        .toList(),
+                0);
+        boolean isLost = hasLostPartition(dataflow, partitions);
+        if (partitions.stream().allMatch(partition -> partition.caughtUpCount() > 0)) {
+            rebuilds.onReplicasAvailable(dataflow);
         }
-        if (reason != null && building.stream().noneMatch(hidden -> hidden.indexId() == dataflow.indexId())) {
-            LOG.warn(
-                    "Rebuilding dataflow {} of {}: {}",
-                    dataflow.id(),
-                    dataflow.definition().relationName(),
-                    reason);
-            builds.startIndexRebuild(List.of(dataflow.indexId()));
+        if (building.stream().anyMatch(hidden -> hidden.indexId() == dataflow.indexId())) {
+            return;
+        }
+        if (failure != null) {
+            rebuilds.requestRebuild(dataflow, failure, /* isCancellable= */ false);
+        } else if (isLost) {
+            rebuilds.requestRebuild(dataflow, NO_USABLE_REPLICA, /* isCancellable= */ true);
+        } else if (building.isEmpty() && hasOutdatedPartitionCounts(dataflow.definition())) {
+            // Repartitioning is not urgent, so it needs memory for only one extra dataflow at a time.
+            rebuilds.requestRebuild(dataflow, "the partition counts changed", /* isCancellable= */ false);
         }
     }
 
@@ -113,19 +137,24 @@ public final class DataflowSupervisor {
                 || definition.viewPartitions() != settings.viewPartitions();
     }
 
-    /** Returns why {@code dataflow} cannot continue, or null if it can. */
-    private @Nullable String findFailure(Dataflow dataflow, int restartCount) {
-        List<Partition> partitions = health.assessAll(dataflow);
+    /** Returns the failure of a partition whose live replicas have all failed, or null if there is none. */
+    private @Nullable String findReportedFailure(Dataflow dataflow, List<Partition> partitions, int restartCount) {
         Optional<Partition> failed =
                 partitions.stream().filter(Partition::hasFailed).findFirst();
-        if (failedTimer.hasHeld(dataflow.id(), failed.isPresent(), FAILURE_TIMEOUT_NANOS << restartCount)) {
-            return failed.orElseThrow().failures().getFirst();
-        }
-        boolean active = dataflow.state() == Dataflow.State.ACTIVE;
-        boolean unavailable = partitions.stream()
-                .anyMatch(partition -> (active ? partition.initializedCount() : partition.liveCount()) == 0);
-        return unavailableTimer.hasHeld(dataflow.id(), unavailable, active ? UNAVAILABLE_TIMEOUT_NANOS : 0)
-                ? "a partition has no usable replica"
+        return failedTimer.hasHeld(dataflow.id(), failed.isPresent(), FAILURE_TIMEOUT_NANOS << restartCount)
+                ? failed.orElseThrow().failures().getFirst()
                 : null;
+    }
+
+    /** The timeouts do not run while a shard has no leader, as during a staggered start: no rebuild could finish. */
+    private boolean hasLostPartition(Dataflow dataflow, List<Partition> partitions) {
+        boolean canRebuild =
+                metadata.current().shards().stream().allMatch(shard -> shard.leaderId() != GroupPlacement.NO_LEADER);
+        boolean isDown = partitions.stream()
+                .anyMatch(partition -> partition.initializedCount() == 0 && partition.downCount() > 0);
+        boolean isUninitialized = partitions.stream().anyMatch(partition -> partition.initializedCount() == 0);
+        boolean isDownTooLong = downTimer.hasHeld(dataflow.id(), canRebuild && isDown, DOWN_TIMEOUT_NANOS);
+        return uninitializedTimer.hasHeld(dataflow.id(), canRebuild && isUninitialized, UNINITIALIZED_TIMEOUT_NANOS)
+                || isDownTooLong;
     }
 }
