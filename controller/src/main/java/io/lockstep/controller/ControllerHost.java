@@ -51,12 +51,13 @@ public final class ControllerHost {
         this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap);
         this.member = new ClusterMember(runtime, replication, descriptor, bootstrap.seedIds(), identity, () -> {
             replica.onNodeJoined();
-            followIdentity();
+
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
             ClusterMetrics.register(runtime.metrics(), clusterView());
             onJoined.accept(this);
         });
+        member.setIdentityListener(this::followPlacement);
         // The controller must run before any metadata can arrive, so its first start relies on local knowledge.
         List<Integer> voters = identity == null ? bootstrap.seedIds() : identity.controllerVoters();
         if (voters.contains(runtime.nodeId())
@@ -112,10 +113,6 @@ public final class ControllerHost {
             }
             scheduleMembershipCheck(storedVoters);
         });
-    }
-
-    private void followIdentity() {
-        member.setIdentityListener(this::followPlacement);
     }
 
     private void followPlacement() {

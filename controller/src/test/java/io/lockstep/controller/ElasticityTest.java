@@ -29,8 +29,7 @@ class ElasticityTest {
                         assertThat(shard.voters().stream().map(id -> id % 3)).containsExactlyInAnyOrder(0, 1, 2));
         for (int nodeId = 0; nodeId < 6; nodeId++) {
             assertThat(countShardReplicas(cluster, nodeId)).isEqualTo(6);
-            assertThat(Collections.frequency(Lists.transform(shards, GroupPlacement::leaderId), nodeId))
-                    .isEqualTo(2);
+            assertThat(countLedShards(cluster, nodeId)).isEqualTo(2);
         }
     }
 
@@ -130,6 +129,40 @@ class ElasticityTest {
     }
 
     @Test
+    void nodesStayUpWhileTheyReceiveReplicas() {
+        ControllerCluster cluster = new ControllerCluster(8, 4);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        cluster.awaitValue(cluster.startAlterSystem("drain_node", 2));
+
+        cluster.runUntil(() -> {
+            assertThat(cluster.members.values())
+                    .allMatch(member -> member.host().isCaughtUp());
+            return cluster.getMetadata().listHostedRoles(2).isEmpty();
+        });
+    }
+
+    @Test
+    void pausedNodeLeadsNothingUntilItsViewsHaveCaughtUp() {
+        ControllerCluster cluster = new ControllerCluster(9, 3);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        cluster.maxAppliedCut = cluster.getLatestCut().number();
+        cluster.simulation.node(2).pauseFor(Duration.ofSeconds(5));
+
+        writeFor(cluster, Duration.ofSeconds(12));
+        assertThat(cluster.getMember(2).host().isCaughtUp()).isFalse();
+        assertThat(countLedShards(cluster, 2)).isZero();
+
+        cluster.maxAppliedCut = Long.MAX_VALUE;
+        writeFor(cluster, Duration.ofSeconds(2));
+        assertThat(countLedShards(cluster, 2))
+                .as("one transfer from each busy node")
+                .isLessThanOrEqualTo(2);
+        writeFor(cluster, Duration.ofSeconds(8));
+        assertThat(countLedShards(cluster, 2)).isEqualTo(4);
+    }
+
+    @Test
     void invalidSettingsAreRefused() {
         ControllerCluster cluster = new ControllerCluster(6, 3);
         assertThat(cluster.awaitError(cluster.startAlterSystem("view_partitions", 0))
@@ -141,6 +174,17 @@ class ElasticityTest {
                 .contains("unrecognized");
         assertThat(cluster.awaitError(cluster.startAlterSystem("drain_node", 8)).message())
                 .contains("does not exist");
+    }
+
+    private static void writeFor(ControllerCluster cluster, Duration duration) {
+        for (int millis = 0; millis < duration.toMillis(); millis++) {
+            cluster.write(millis % cluster.getMetadata().shardCount());
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+    }
+
+    private static int countLedShards(ControllerCluster cluster, int nodeId) {
+        return Collections.frequency(Lists.transform(cluster.getMetadata().shards(), GroupPlacement::leaderId), nodeId);
     }
 
     private static Dataflow getActiveDataflow(ControllerCluster cluster) {

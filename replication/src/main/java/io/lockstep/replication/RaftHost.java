@@ -41,12 +41,14 @@ public final class RaftHost implements ReplicationHost {
     private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
     private final Queue<HostedGroup> changedGroups = new ArrayDeque<>();
     private final IntSet unansweredGroupIds = new IntOpenHashSet();
+    private final IntSet joiningGroupIds = new IntOpenHashSet();
     private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
     private final Queue<Runnable> roundStartTasks = new ArrayDeque<>();
     private final RoundPacer pacer;
     private boolean passScheduled;
     private @Nullable Cancellable passTimer;
     private long passTimerNanos;
+    private boolean recoveryFinished;
     private volatile boolean caughtUp = true;
 
     private RaftHost(NodeRuntime runtime, long endpointId, ReplicationOptions options, WriteAheadLog wal) {
@@ -82,7 +84,11 @@ public final class RaftHost implements ReplicationHost {
         checkState(!groups.containsKey(groupId), "group %s is already added", groupId);
         HostedGroup group = new HostedGroup(this, wal.openGroup(groupId), knownVoters, appliedPosition, stateMachine);
         groups.put(groupId, group);
-        caughtUp = false;
+        if (recoveryFinished && !knownVoters.contains(nodeId)) {
+            joiningGroupIds.add(groupId);
+        } else {
+            caughtUp = false;
+        }
         group.start();
         return group;
     }
@@ -93,6 +99,7 @@ public final class RaftHost implements ReplicationHost {
         if (group != null) {
             group.close();
         }
+        joiningGroupIds.remove(groupId);
         wal.removeGroup(groupId);
         schedulePass();
     }
@@ -115,6 +122,11 @@ public final class RaftHost implements ReplicationHost {
     @Override
     public boolean hasWriteCapacity() {
         return wal.hasWriteCapacity();
+    }
+
+    @Override
+    public void finishRecovery() {
+        recoveryFinished = true;
     }
 
     @Override
@@ -190,7 +202,10 @@ public final class RaftHost implements ReplicationHost {
     /** All groups tick together, so their heartbeats share one message per peer. */
     private void tick() {
         List.copyOf(groups.values()).forEach(HostedGroup::tick);
-        caughtUp = groups.values().stream().allMatch(HostedGroup::isCaughtUp);
+        joiningGroupIds.removeIf(groupId -> groups.get(groupId).isCaughtUp());
+        caughtUp = groups.keySet()
+                .intStream()
+                .allMatch(groupId -> groups.get(groupId).isCaughtUp() || joiningGroupIds.contains(groupId));
         wal.tick();
         pacer.tick(wal.appendedEntryCount());
         schedulePass();

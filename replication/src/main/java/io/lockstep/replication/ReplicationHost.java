@@ -39,6 +39,12 @@ public interface ReplicationHost {
     /** Runs {@code task} at the start of the round nearest to {@code delayNanos}, so that its proposals do not wait. */
     void scheduleBeforeRound(long delayNanos, Runnable task);
 
+    /**
+     * Signals that every replica that an earlier process may have had has caught up. A replica that joins its group from
+     * now on cannot have lost acknowledged entries, so {@link #isCaughtUp} ignores it until it first catches up.
+     */
+    void finishRecovery();
+
     /** Returns whether every added group {@linkplain ReplicatedGroup#isCaughtUp has caught up}. Thread-safe. */
     boolean isCaughtUp();
 }

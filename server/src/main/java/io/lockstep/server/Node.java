@@ -6,6 +6,7 @@ import io.lockstep.controller.ControllerHost;
 import io.lockstep.gateway.Gateway;
 import io.lockstep.projector.ProjectorHost;
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
@@ -80,6 +81,14 @@ public final class Node {
     /** Returns whether every replica on this node has caught up. Thread-safe. */
     public boolean isCaughtUp() {
         return controller != null && controller.isCaughtUp();
+    }
+
+    /** Returns whether this node is still catching up while another gateway is up. Thread-safe. */
+    public boolean shouldDeferClients() {
+        return controller != null
+                && !controller.isCaughtUp()
+                && controller.clusterView().metadata().nodes().values().stream()
+                        .anyMatch(node -> node.hasRole(Role.GATEWAY) && node.liveness() == ClusterNode.Liveness.UP);
     }
 
     private void startRoles(ControllerHost joined, RandomGenerator secretRandom) {

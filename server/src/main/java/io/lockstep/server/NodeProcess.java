@@ -1,5 +1,6 @@
 package io.lockstep.server;
 
+import com.google.common.base.Stopwatch;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Connection;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final Duration JOIN_POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** A node that cannot catch up, or copies a large state, then serves its clients through other nodes. */
+    private static final Duration MAX_CLIENT_DEFERRAL = Duration.ofSeconds(60);
     /** With this many loops, the log and the view writer each get one that serves no clients. */
     private static final int MIN_LOOPS_FOR_DEDICATED_LANES = 6;
 
@@ -75,6 +79,10 @@ public final class NodeProcess {
 
     private static Function<Connection, ConnectionHandler> awaitClientAcceptor(Node node) throws InterruptedException {
         while (node.clientAcceptor() == null) {
+            Thread.sleep(JOIN_POLL_INTERVAL);
+        }
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (node.shouldDeferClients() && stopwatch.elapsed().compareTo(MAX_CLIENT_DEFERRAL) < 0) {
             Thread.sleep(JOIN_POLL_INTERVAL);
         }
         return node.clientAcceptor();

@@ -110,6 +110,9 @@ public final class ClusterMember {
             current.reporter().resendReports();
             saveIdentity(ClusterIdentity.create(runtime.nodeId(), current.view().metadata()));
         }
+        if (isCaughtUp()) {
+            replication.finishRecovery();
+        }
         if (current != null
                 && current.view().isConnected()
                 && isRegistered(current.view().metadata())) {

@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Acts for the controller on the Raft groups that this node leads. */
 final class GroupAgent {
-    /** Each transfer pauses a shard's writes for a round trip, so they are spread over time. */
-    private static final int MAX_TRANSFERS_PER_PASS = 8;
-
+    private final TransferPacer transferPacer = new TransferPacer();
     private final int nodeId;
     private final ReplicationHost replication;
     private final ClusterView view;
@@ -41,6 +39,7 @@ final class GroupAgent {
             return;
         }
         ClusterMetadata metadata = view.metadata();
+        int maxTransferCount = transferPacer.startPass(view.latestCut());
         int transferCount = 0;
         for (GroupPlacement placement : metadata.listGroups()) {
             ReplicatedGroup group = replication.findGroup(placement.groupId());
@@ -52,7 +51,7 @@ final class GroupAgent {
                 continue;
             }
             group.setTargetVoters(placement.targetVoters());
-            if (transferCount < MAX_TRANSFERS_PER_PASS
+            if (transferCount < maxTransferCount
                     && hasReachedTarget(group, placement)
                     && shouldTransfer(metadata, placement)) {
                 group.transferLeadership(placement.preferredLeaderId());

@@ -32,6 +32,7 @@ final class NodeReporter implements StatusReporter {
     private final EventLoop loop;
     private final ClusterView view;
     private final GroupAgent groups;
+    private final CatchUpTracker catchUp;
     private final Commit[] commits;
     private final BitSet unsentShards = new BitSet();
     private boolean leadershipsUnsent;
@@ -45,6 +46,7 @@ final class NodeReporter implements StatusReporter {
         this.loop = endpoint.loop();
         this.view = view;
         this.groups = groups;
+        this.catchUp = new CatchUpTracker(loop.nowNanos());
         this.commits = new Commit[view.metadata().shardCount()];
         this.nextFlushNanos = loop.nowNanos();
         this.controllerLeaderId = view.metadata().controller().leaderId();
@@ -71,12 +73,21 @@ final class NodeReporter implements StatusReporter {
     }
 
     boolean isCaughtUp() {
+        return catchUp.isCaughtUp() && haveRolesRecovered();
+    }
+
+    private boolean haveRolesRecovered() {
         return caughtUpConditions.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
     NodeStatus createStatus(long incarnation) {
+        catchUp.update(
+                loop.nowNanos(),
+                view.isConnected(),
+                haveRolesRecovered(),
+                () -> view.computeLagMicros(
+                        Math.min(findOldestAppliedCut(Role.PROJECTOR), findOldestAppliedCut(Role.VIEW))));
         long cutNumber = view.latestCut().number();
-
         return new NodeStatus(
                 endpoint.address().nodeId(), incarnation, ++statusSequence, isCaughtUp(), cutNumber, listProgress());
     }
@@ -84,16 +95,7 @@ final class NodeReporter implements StatusReporter {
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */
     double computeViewLagSeconds() {
         long latestNumber = view.latestCut().number();
-        long appliedNumber = latestNumber;
-        for (ReplicaProgress replica : listProgress()) {
-            Dataflow dataflow = view.metadata().dataflows().get(replica.dataflowId());
-            if (replica.role() == Role.VIEW
-                    && replica.appliedCut() != ReplicaProgress.NO_CUT
-                    && dataflow != null
-                    && dataflow.isReadableAt(latestNumber)) {
-                appliedNumber = Math.min(appliedNumber, replica.appliedCut());
-            }
-        }
+        long appliedNumber = findOldestAppliedCut(Role.VIEW);
         // If that cut is no longer in memory, the oldest one that is gives a lower bound.
         for (long number = Math.max(appliedNumber, latestNumber - MutableClusterView.RECENT_CUT_COUNT) + 1;
                 number <= latestNumber;
@@ -104,6 +106,22 @@ final class NodeReporter implements StatusReporter {
             }
         }
         return 0;
+    }
+
+    /** Considers the initialized local replicas of active dataflows. */
+    private long findOldestAppliedCut(Role role) {
+        long latestNumber = view.latestCut().number();
+        long appliedNumber = latestNumber;
+        for (ReplicaProgress replica : listProgress()) {
+            Dataflow dataflow = view.metadata().dataflows().get(replica.dataflowId());
+            if (replica.role() == role
+                    && replica.appliedCut() != ReplicaProgress.NO_CUT
+                    && dataflow != null
+                    && dataflow.isReadableAt(latestNumber)) {
+                appliedNumber = Math.min(appliedNumber, replica.appliedCut());
+            }
+        }
+        return appliedNumber;
     }
 
     private List<ReplicaProgress> listProgress() {
