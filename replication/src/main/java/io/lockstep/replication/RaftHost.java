@@ -149,6 +149,11 @@ public final class RaftHost implements ReplicationHost {
         }
     }
 
+    @Override
+    public void setMinimumRoundInterval(long intervalNanos) {
+        pacer.setMinimumInterval(intervalNanos);
+    }
+
     void runAtRoundStart(Runnable task) {
         roundStartTasks.add(task);
         schedulePass();

@@ -36,6 +36,9 @@ public interface ReplicationHost {
 
     RoundSchedule roundSchedule();
 
+    /** Sets the least interval between rounds while this host is busy. */
+    void setMinimumRoundInterval(long intervalNanos);
+
     /** Runs {@code task} at the start of the round nearest to {@code delayNanos}, so that its proposals do not wait. */
     void scheduleBeforeRound(long delayNanos, Runnable task);
 

@@ -22,6 +22,9 @@ final class RoundPacer implements RoundSchedule {
 
     private static final long INTERVAL_NANOS_PER_ENTRY_PER_TICK = 5_000;
 
+    /** 500 entries per second, from which the minimum interval applies. */
+    private static final long BUSY_ENTRIES_PER_TICK = 50;
+
     /** Limits both the wait for a slow peer and the extra fsyncs that its entries then cause. */
     private static final int MAX_SYNCS_PER_ROUND = 3;
 
@@ -30,6 +33,7 @@ final class RoundPacer implements RoundSchedule {
 
     private final Set<Address> activePeers = new HashSet<>();
     private long entryCountAtLastTick;
+    private long minimumIntervalNanos;
     private long intervalNanos;
     private long round;
     private long roundStartNanos;
@@ -46,7 +50,14 @@ final class RoundPacer implements RoundSchedule {
     void tick(long entryCount) {
         long excessCount = entryCount - entryCountAtLastTick - UNPACED_ENTRIES_PER_TICK;
         intervalNanos = Math.clamp(excessCount * INTERVAL_NANOS_PER_ENTRY_PER_TICK, 0, MAX_INTERVAL_NANOS);
+        if (entryCount - entryCountAtLastTick > BUSY_ENTRIES_PER_TICK) {
+            intervalNanos = Math.max(intervalNanos, minimumIntervalNanos);
+        }
         entryCountAtLastTick = entryCount;
+    }
+
+    void setMinimumInterval(long nanos) {
+        minimumIntervalNanos = nanos;
     }
 
     long round() {

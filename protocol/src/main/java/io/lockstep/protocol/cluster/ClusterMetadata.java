@@ -49,6 +49,14 @@ public record ClusterMetadata(
                 LARGE_CLUSTER_CUT_INTERVAL_NANOS);
     }
 
+    /**
+     * Returns the least interval between replication rounds, which is 0 in a small cluster. A large one has few entries
+     * per node, whose rounds would otherwise carry one entry each. See journal/scale-out.md.
+     */
+    public long getMinimumRoundIntervalNanos() {
+        return (getDefaultCutIntervalNanos() - SMALL_CLUSTER_CUT_INTERVAL_NANOS) * 2 / 5;
+    }
+
     public int shardCount() {
         return settings.shardCount();
     }
