@@ -9,7 +9,7 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The collaborators that the replicas of one {@link ProjectorHost} share. */
+/** The collaborators that the replicas of one {@link ProjectorWorker} share. */
 record ProjectorServices(
         ClusterView cluster,
         RpcEndpoint rpc,

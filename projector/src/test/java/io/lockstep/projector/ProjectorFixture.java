@@ -10,6 +10,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.StatusReporter;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +97,10 @@ final class ProjectorFixture {
     }
 
     void startProjector(int nodeId) {
+        startProjector(nodeId, 2);
+    }
+
+    void startProjector(int nodeId, int loopCount) {
         var reporter = new StatusReporter() {
             @Override
             public void reportCommit(int shardId, long term, long index, long catalogVersion) {}
@@ -108,7 +114,7 @@ final class ProjectorFixture {
             public void addCaughtUpCondition(BooleanSupplier condition) {}
         };
         SimulatedNode node = simulation.node(nodeId);
-        var _ = new ProjectorHost(node.start(), node.stateStores(), cluster, reporter, memoryBytes);
+        var _ = new ProjectorHost(node.start(loopCount), node.stateStores(), cluster, reporter, memoryBytes);
     }
 
     List<ReplicaProgress> getProgress(int nodeId) {
@@ -162,6 +168,20 @@ final class ProjectorFixture {
 
     void publishCut() {
         cluster.publishCut(shards.createCut(cluster.latestCut().number() + 1));
+    }
+
+    /** Makes all dataflows merge the following cuts, until {@link #closeMergedSpan}. */
+    void openMergedSpan() {
+        updateMergedCuts(cuts -> cuts.openAt(cluster.latestCut().number() + 1));
+    }
+
+    void closeMergedSpan() {
+        updateMergedCuts(cuts -> cuts.closeAt(cluster.latestCut().number()));
+    }
+
+    private void updateMergedCuts(UnaryOperator<MergedCuts> update) {
+        dataflows.replaceAll((_, dataflow) -> dataflow.withMergedCuts(update.apply(dataflow.mergedCuts())));
+        cluster.publishMetadata(createMetadata());
     }
 
     /** Discards the shard logs and releases the projectors' output up to the latest cut. */

@@ -49,11 +49,16 @@ class ProjectorHostTest {
             QUERIES.forEach(query ->
                     fixture.createView(query, random.nextInt(4) == 0, random.nextInt(1, 4), random.nextInt(1, 4)));
             for (int step = 0; step < 12; step++) {
+                if (step % 3 == 2) {
+                    fixture.openMergedSpan();
+                }
                 for (int cut = 0; cut < 3; cut++) {
                     changeRandomRows(fixture, keyCount, random.nextInt(keyCount / 2));
                     fixture.publishCut();
                     injectRandomFault(fixture);
                 }
+                fixture.closeMergedSpan();
+                injectRandomFault(fixture);
                 fixture.simulation.network().setConditions(NetworkConditions.HEALTHY);
                 fixture.assertViewsAreExact();
             }
@@ -69,6 +74,24 @@ class ProjectorHostTest {
         fixture.upsertRow("b", 1, null, null, "new");
         fixture.assertViewsAreExact();
         assertThat(factorised.countChanges()).isEqualTo(1000 + 1 + 1);
+        assertThat(flat.countChanges()).isEqualTo(1000 + 2 * 1000);
+    }
+
+    @Test
+    void rowThatChangesInEveryMergedCutCausesOneFanOut() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        insertFanOut(fixture, 1000);
+        var flat = fixture.createView(JOIN, true, 1, 1);
+        fixture.openMergedSpan();
+        for (int cut = 0; cut < 40; cut++) {
+            fixture.upsertRow("b", 1, null, null, "version " + cut);
+            // Together these unreferenced rows exceed what a step holds back.
+            fixture.upsertRow("b", 2 + cut % 30, null, null, "x".repeat(1 << 20) + cut);
+            fixture.publishCut();
+        }
+        fixture.closeMergedSpan();
+
+        fixture.assertViewsAreExact();
         assertThat(flat.countChanges()).isEqualTo(1000 + 2 * 1000);
     }
 
@@ -200,7 +223,7 @@ class ProjectorHostTest {
         for (int nodeId : ProjectorFixture.PROJECTOR_NODE_IDS) {
             if (simulation.drawBoolean(0.1)) {
                 simulation.node(nodeId).crash();
-                fixture.startProjector(nodeId);
+                fixture.startProjector(nodeId, simulation.drawElement(List.of(2, 6, 8)));
             }
         }
     }

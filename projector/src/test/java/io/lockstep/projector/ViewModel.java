@@ -40,7 +40,7 @@ final class ViewModel implements StreamSubscriber.Listener {
 
     ViewModel(Dataflow dataflow, int viewPartition, StreamSubscriber subscriber) {
         DataflowDefinition definition = dataflow.definition();
-        layout = IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        layout = definition.planLayout();
         lookups = Stream.<Map<ByteKey, byte[]>>generate(HashMap::new)
                 .limit(layout.lookups().size())
                 .toList();

@@ -7,6 +7,7 @@ import io.lockstep.controller.feed.FeedPublisher;
 import io.lockstep.controller.feed.RelayTree;
 import io.lockstep.controller.leader.dataflow.BacklogMonitor;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
+import io.lockstep.controller.leader.dataflow.CutMerger;
 import io.lockstep.controller.leader.dataflow.DataflowHealth;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSupervisor;
@@ -50,6 +51,7 @@ public final class ControllerLeader {
     private final DataflowSupervisor supervisor;
     private final RetentionPolicy retention;
     private final BacklogMonitor backlogMonitor;
+    private final CutMerger cutMerger;
     private final CommandExecutor commands;
     private final CommandResponses responses;
     private final FreshCutRounds freshCuts;
@@ -62,7 +64,9 @@ public final class ControllerLeader {
         endpoint = rpc.endpoint();
         draft = new Draft(endpoint.loop(), replication, committed, log);
         nodes = new NodeTracker(draft.metadata());
-        backlogMonitor = new BacklogMonitor(draft, committed.cuts(), nodes);
+        DataflowHealth health = new DataflowHealth(nodes);
+        backlogMonitor = new BacklogMonitor(draft, committed.cuts(), health);
+        cutMerger = new CutMerger(draft, committed.cuts(), health);
         publisher = new FeedPublisher(
                 endpoint,
                 committed.metadata(),
@@ -71,7 +75,6 @@ public final class ControllerLeader {
                 backlogMonitor::backlog);
         groups = new GroupTracker(draft.metadata(), nodes);
         sessions = new SessionResources(draft, nodes);
-        DataflowHealth health = new DataflowHealth(nodes);
         DataflowPlacer placer = new DataflowPlacer(draft, health);
         builds = new BuildCoordinator(draft, placer, health);
         supervisor = new DataflowSupervisor(draft, builds, placer, health);
@@ -167,6 +170,7 @@ public final class ControllerLeader {
 
     private void measureBacklog() {
         backlogMonitor.measure();
+        cutMerger.updateSpans();
         draft.recordViewLag(MILLISECONDS.toNanos(backlogMonitor.getCommonLagMillis()));
         draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
     }

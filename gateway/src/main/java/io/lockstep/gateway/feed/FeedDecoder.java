@@ -31,8 +31,7 @@ final class FeedDecoder {
     private long errorRowCount;
 
     FeedDecoder(DataflowDefinition definition, boolean includesSnapshot) {
-        IndexLayout layout =
-                IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        IndexLayout layout = definition.planLayout();
         List<Integer> visibleColumns =
                 definition.plan() instanceof Plan.TableScan scan && scan.table().id() == definition.relationId()
                         ? scan.table().getVisibleColumns()

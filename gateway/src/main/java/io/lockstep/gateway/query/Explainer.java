@@ -85,8 +85,7 @@ public final class Explainer {
     }
 
     private static List<String> describeLayout(View view, DataflowDefinition definition) {
-        IndexLayout layout =
-                IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        IndexLayout layout = definition.planLayout();
         return LayoutPrinter.print(layout, Lists.transform(view.columns(), ResultColumn::name));
     }
 }

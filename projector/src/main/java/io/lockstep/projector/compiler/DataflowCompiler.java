@@ -47,8 +47,7 @@ public final class DataflowCompiler {
     }
 
     public static List<CompiledStage> compile(DataflowDefinition definition) {
-        IndexLayout layout =
-                IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        IndexLayout layout = definition.planLayout();
         return new DataflowCompiler(
                         layout,
                         definition.projectorPartitions(),

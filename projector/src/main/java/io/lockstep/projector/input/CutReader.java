@@ -32,7 +32,7 @@ final class CutReader {
     private final ShardInputs inputs;
     private final int[] shardIds;
     private final @Nullable ChangeSubscription[] subscriptions;
-    private final List<TableInput> consumers = new ArrayList<>();
+    private final List<CutCursor> consumers = new ArrayList<>();
     private final Long2ObjectMap<CutChanges> window = new Long2ObjectOpenHashMap<>();
     private List<Cut> fetchedCuts = List.of();
     private @Nullable Cut previousCut;
@@ -57,12 +57,12 @@ final class CutReader {
                 && shards.equals(requestedShards);
     }
 
-    void addConsumer(TableInput consumer) {
+    void addConsumer(CutCursor consumer) {
         consumers.add(consumer);
     }
 
     /** Returns whether that was the last consumer, in which case the reader is closed. */
-    boolean removeConsumer(TableInput consumer) {
+    boolean removeConsumer(CutCursor consumer) {
         consumers.remove(consumer);
         if (consumers.isEmpty()) {
             Arrays.stream(subscriptions).filter(Objects::nonNull).forEach(ChangeSubscription::close);
@@ -127,7 +127,7 @@ final class CutReader {
 
     private void trimWindow() {
         long firstNeededCut = nextCutNumber - SPARE_CUT_COUNT;
-        for (TableInput consumer : consumers) {
+        for (CutCursor consumer : consumers) {
             firstNeededCut = Math.min(firstNeededCut, consumer.requestedCut());
         }
         while (!window.isEmpty()

@@ -1,14 +1,20 @@
 package io.lockstep.projector.input;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.RowCodec;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One change in a shard's log entry. Its images are decoded on first use, once for all dataflows of the node. */
+/** One change in a shard's log entry. Its images are decoded on first use, once for all dataflows of the event loop. */
 final class RowChange {
     private static final int ABSENT = -1;
+    private static final int COPY_OVERHEAD_BYTES = 200;
 
-    private final byte[] entry;
+    private final byte[] bytes;
+    private final int keyOffset;
+    private final int keyLength;
     private final int beforeOffset;
     private final int beforeLength;
     private final int afterOffset;
@@ -18,7 +24,9 @@ final class RowChange {
     private Object @Nullable [] after;
 
     RowChange(RowChangeCursor cursor, boolean keepsDecodedRows) {
-        entry = cursor.bytes();
+        bytes = cursor.bytes();
+        keyOffset = cursor.keyOffset();
+        keyLength = cursor.keyLength();
         beforeOffset = cursor.hasBefore() ? cursor.beforeOffset() : ABSENT;
         beforeLength = cursor.beforeLength();
         afterOffset = cursor.hasAfter() ? cursor.afterOffset() : ABSENT;
@@ -26,21 +34,53 @@ final class RowChange {
         this.keepsDecodedRows = keepsDecodedRows;
     }
 
+    private RowChange(RowChange first, RowChange last) {
+        keyLength = last.keyLength;
+        beforeLength = first.beforeLength;
+        afterLength = last.afterLength;
+        ByteWriter copy = new ByteWriter(keyLength + beforeLength + afterLength);
+        keyOffset = last.copyRange(last.keyOffset, keyLength, copy);
+        beforeOffset = first.copyRange(first.beforeOffset, beforeLength, copy);
+        afterOffset = last.copyRange(last.afterOffset, afterLength, copy);
+        bytes = copy.array();
+        keepsDecodedRows = false;
+    }
+
+    /** Returns the change of a row from before {@code first} to after {@code last}, which retains neither entry. */
+    static RowChange combine(RowChange first, RowChange last) {
+        return new RowChange(first, last);
+    }
+
+    ByteKey copyKey() {
+        return new ByteKey(Arrays.copyOfRange(bytes, keyOffset, keyOffset + keyLength));
+    }
+
+    /** Returns the heap size of a result of {@link #combine} in a map. */
+    long estimateCopyBytes() {
+        return COPY_OVERHEAD_BYTES + 2L * keyLength + beforeLength + afterLength;
+    }
+
     Object @Nullable [] getBefore() {
-        if (before != null || beforeOffset == ABSENT) {
-            return before;
-        }
-        Object[] row = RowCodec.decode(entry, beforeOffset, beforeLength);
+        Object[] row = before != null ? before : decodeImage(beforeOffset, beforeLength);
         before = keepsDecodedRows ? row : null;
         return row;
     }
 
     Object @Nullable [] getAfter() {
-        if (after != null || afterOffset == ABSENT) {
-            return after;
-        }
-        Object[] row = RowCodec.decode(entry, afterOffset, afterLength);
+        Object[] row = after != null ? after : decodeImage(afterOffset, afterLength);
         after = keepsDecodedRows ? row : null;
         return row;
+    }
+
+    private Object @Nullable [] decodeImage(int offset, int length) {
+        return offset == ABSENT ? null : RowCodec.decode(bytes, offset, length);
+    }
+
+    private int copyRange(int offset, int length, ByteWriter target) {
+        if (offset == ABSENT) {
+            return ABSENT;
+        }
+        target.writeBytes(bytes, offset, length);
+        return target.size() - length;
     }
 }

@@ -60,7 +60,7 @@ public final class ShardInputs {
         return readers.getLast();
     }
 
-    void detachConsumer(CutReader reader, TableInput consumer) {
+    void detachConsumer(CutReader reader, CutCursor consumer) {
         if (reader.removeConsumer(consumer)) {
             readers.remove(reader);
         }

@@ -17,21 +17,25 @@ public final class TableInput implements StageInput {
     private final ShardSet shards;
     private final Cut startCut;
     private final List<TableSource> sources = new ArrayList<>();
-    private @Nullable CutReader reader;
+    private final CutCursor cursor;
     private @Nullable Cancellable startCutPin;
-    private long requestedCut;
 
     public TableInput(StepContext context, ShardInputs inputs, ShardSet shards, Cut startCut) {
         this.context = context;
         this.inputs = inputs;
         this.shards = shards;
         this.startCut = startCut;
+        cursor = new CutCursor(inputs, shards);
     }
 
     /** Returns a source whose column i is the table's column {@code columns[i]}, or null if that is negative. */
     public Operator addSource(Table table, int[] columns) {
-        sources.add(
-                new TableSource(context, table, columns, new InitialScan(inputs, shards, startCut, table.storageId())));
+        sources.add(new TableSource(
+                context,
+                table,
+                columns,
+                new InitialScan(inputs, shards, startCut, table.storageId()),
+                new CutCursor(inputs, shards)));
         return sources.getLast();
     }
 
@@ -48,7 +52,7 @@ public final class TableInput implements StageInput {
     }
 
     @Override
-    public Readiness prepareStep(long cut) {
+    public Readiness prepareStep(long firstCut, long lastCut) {
         if (sources.isEmpty()) {
             return Readiness.UNCHANGED;
         }
@@ -57,8 +61,12 @@ public final class TableInput implements StageInput {
             return Readiness.CHANGED;
         }
         unpinStartCut();
-        requestedCut = cut;
-        CutChanges changes = attachTo(inputs.findOrOpenReader(shards, cut)).readCut(cut);
+        if (lastCut > firstCut) {
+            cursor.release();
+            sources.forEach(source -> source.selectMergedChanges(firstCut, lastCut));
+            return Readiness.CHANGED;
+        }
+        CutChanges changes = cursor.readCut(lastCut);
         if (changes == null) {
             return Readiness.UNAVAILABLE;
         }
@@ -72,28 +80,8 @@ public final class TableInput implements StageInput {
     @Override
     public void close() {
         unpinStartCut();
-        sources.forEach(source -> source.scan().close());
-        detach();
-    }
-
-    long requestedCut() {
-        return requestedCut;
-    }
-
-    private CutReader attachTo(CutReader newReader) {
-        if (!newReader.equals(reader)) {
-            detach();
-            newReader.addConsumer(this);
-            reader = newReader;
-        }
-        return newReader;
-    }
-
-    private void detach() {
-        if (reader != null) {
-            inputs.detachConsumer(reader, this);
-            reader = null;
-        }
+        sources.forEach(TableSource::close);
+        cursor.release();
     }
 
     private void unpinStartCut() {

@@ -15,18 +15,21 @@ final class TableSource extends Operator {
     private final Table table;
     private final int[] columns;
     private final InitialScan scan;
+    private final CutCursor mergeCursor;
     private final boolean[] isColumnUsed;
     private final Object[] scannedRow;
     private ByteReader page = new ByteReader(new byte[0]);
     private List<RowChange> changes = List.of();
     private int changeIndex;
+    private @Nullable MergedChanges mergedChanges;
     private Object @Nullable [] pendingInsertion;
 
-    TableSource(StepContext context, Table table, int[] columns, InitialScan scan) {
+    TableSource(StepContext context, Table table, int[] columns, InitialScan scan, CutCursor mergeCursor) {
         this.context = context;
         this.table = table;
         this.columns = columns;
         this.scan = scan;
+        this.mergeCursor = mergeCursor;
         scannedRow = new Object[table.columns().size()];
         isColumnUsed = new boolean[scannedRow.length];
         Arrays.stream(columns).filter(column -> column >= 0).forEach(column -> isColumnUsed[column] = true);
@@ -43,6 +46,17 @@ final class TableSource extends Operator {
         return !changes.isEmpty();
     }
 
+    /** Selects a span of cuts as the input. It may exceed memory, so each source reads it by itself. */
+    void selectMergedChanges(long firstCut, long lastCut) {
+        changes = List.of();
+        mergedChanges = new MergedChanges(context, mergeCursor, table.storageId(), firstCut, lastCut);
+    }
+
+    void close() {
+        scan.close();
+        mergeCursor.release();
+    }
+
     @Override
     public PollResult poll() {
         return context.isInitialStep() ? pollScan() : pollChanges();
@@ -54,11 +68,11 @@ final class TableSource extends Operator {
             pendingInsertion = null;
             return emit(row, 1);
         }
-        while (changeIndex < changes.size()) {
-            if (context.shouldYield()) {
-                return PollResult.PENDING;
+        while (mergedChanges == null ? changeIndex < changes.size() : !mergedChanges.isComplete()) {
+            RowChange change = context.shouldYield() ? null : pollRowChange();
+            if (change == null) {
+                return mergedChanges != null && mergedChanges.isComplete() ? endStep() : PollResult.PENDING;
             }
-            RowChange change = changes.get(changeIndex++);
             Object[] before = selectImageColumns(change.getBefore());
             Object[] after = selectImageColumns(change.getAfter());
             if (before == null && after != null) {
@@ -69,7 +83,17 @@ final class TableSource extends Operator {
                 return emit(before, -1);
             }
         }
+        return endStep();
+    }
+
+    private @Nullable RowChange pollRowChange() {
+        return mergedChanges == null ? changes.get(changeIndex++) : mergedChanges.poll();
+    }
+
+    private PollResult endStep() {
         changes = List.of();
+        mergedChanges = null;
+        mergeCursor.release();
         return PollResult.END;
     }
 

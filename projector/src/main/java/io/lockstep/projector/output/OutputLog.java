@@ -74,9 +74,14 @@ public final class OutputLog {
         if (payload.size() > 0 || endPosition.part() > 0) {
             closeFrame(true);
         } else {
-            endPosition = new StreamPosition(endPosition.cut() + 1, 0);
-            onAdvanced.run();
+            skipTo(endPosition.cut() + 1);
         }
+    }
+
+    /** Ends all cuts before {@code cut}, none of which has a change. */
+    public void skipTo(long cut) {
+        endPosition = new StreamPosition(cut, 0);
+        onAdvanced.run();
     }
 
     /** Adds all closed frames to {@code update}. They stay readable in memory until {@link #onWritten}. */

@@ -63,8 +63,12 @@ final class Checkpointer {
         isRequested |= completedCut > checkpointCut || firstNeededCut > firstRetainedCut;
     }
 
-    /** Does one slice of due work. Returns null if the operators may run, or else why the stage stops. */
-    Stage.@Nullable Outcome advance(long completedCut, boolean isInStep) {
+    /**
+     * Does one slice of due work. Returns null if the operators may run, or else why the stage stops.
+     *
+     * @param currentCut the last cut of the running step, or between steps that of the completed one
+     */
+    Stage.@Nullable Outcome advance(long currentCut, boolean isInStep) {
         if (encoding == null) {
             boolean isStateDue = isStateDue(isInStep);
             if (!isStateDue && output.unwrittenBytes() <= MAX_UNWRITTEN_OUTPUT_BYTES) {
@@ -73,9 +77,7 @@ final class Checkpointer {
             if (isWriting) {
                 return Stage.Outcome.WAITING;
             }
-            encoding = isStateDue && !isInStep
-                    ? startCheckpoint(completedCut)
-                    : startSpill(isInStep ? completedCut + 1 : completedCut);
+            encoding = isStateDue && !isInStep ? startCheckpoint(currentCut) : startSpill(currentCut);
         }
         PendingWrite write = encoding;
         if (write.entries() != null && !write.entries().encodeInto(write.update(), ENCODED_BYTES_PER_SLICE)) {

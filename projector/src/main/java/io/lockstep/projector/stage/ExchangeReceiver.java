@@ -27,8 +27,8 @@ public final class ExchangeReceiver extends Operator implements StageInput {
     }
 
     @Override
-    public Readiness prepareStep(long nextCut) {
-        cut = nextCut;
+    public Readiness prepareStep(long firstCut, long lastCut) {
+        cut = lastCut;
         boolean isAvailable = true;
         boolean isChanged = false;
         for (Subscription subscription : subscriptions) {

@@ -1,5 +1,6 @@
 package io.lockstep.projector.stage;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Comparators;
@@ -9,12 +10,13 @@ import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
+import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.sql.SqlError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs one operator tree, one step per cut, in slices of bounded duration. */
+/** Runs one operator tree, one step per cut or per span of {@link MergedCuts}, in slices of bounded duration. */
 public final class Stage implements StepContext {
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_WORK_PER_SLICE = 8192;
@@ -38,6 +40,9 @@ public final class Stage implements StepContext {
     private final List<StageInput> inputs = new ArrayList<>();
     private Operator root = new UnionOperator(List.of());
     private volatile long completedCut;
+    /** The last cut of the current step. */
+    private long stepCut;
+
     private boolean isInStep;
     private boolean hasFailed;
     private boolean isSliceOver;
@@ -129,12 +134,12 @@ public final class Stage implements StepContext {
         return isInStep;
     }
 
-    /** Runs steps up to {@code latestCut}. A failure stops only this stage, because its state can be recomputed. */
-    Outcome runSlice(long latestCut) {
+    /** Runs steps up to the latest cut. A failure stops only this stage, because its state can be recomputed. */
+    Outcome runSlice() {
         workCount = 0;
         isSliceOver = false;
         try {
-            return hasFailed ? Outcome.WAITING : runSteps(latestCut);
+            return hasFailed ? Outcome.WAITING : runSteps();
         } catch (RuntimeException e) {
             hasFailed = true;
             onFailure.accept(e);
@@ -142,34 +147,53 @@ public final class Stage implements StepContext {
         }
     }
 
-    private Outcome runSteps(long latestCut) {
+    private Outcome runSteps() {
+        // The metadata describes only the cuts up to one that was read before it.
+        long latestCut = services.cluster().latestCut().number();
+        MergedCuts mergedCuts = services.cluster().metadata().getMergedCuts(id.dataflowId());
         while (!shouldYield()) {
-            Outcome outcome = checkpointer.advance(completedCut, isInStep);
+            Outcome outcome = checkpointer.advance(isInStep ? stepCut : completedCut, isInStep);
             if (outcome != null) {
                 return outcome;
             }
-            long cut = completedCut + 1;
-            if (!isInStep) {
-                StageInput.Readiness readiness = prepareInputs(cut);
-                if (readiness == StageInput.Readiness.UNAVAILABLE || cut > latestCut) {
-                    return Outcome.WAITING;
-                }
-                isInStep = readiness == StageInput.Readiness.CHANGED || isInitialStep();
+            if (!isInStep && !startStep(latestCut, mergedCuts)) {
+                return Outcome.WAITING;
             }
             if (isInStep && !drainRoot()) {
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
             isInStep = false;
-            completedCut = cut;
+            completedCut = stepCut;
             output.forEachLog(OutputLog::endCut);
         }
         return Outcome.YIELDED;
     }
 
-    private StageInput.Readiness prepareInputs(long cut) {
+    /** Returns false if the input of the next step is incomplete. */
+    private boolean startStep(long latestCut, MergedCuts mergedCuts) {
+        stepCut = mergedCuts.roundUp(completedCut + 1);
+        if (stepCut == MergedCuts.OPEN) {
+            return false;
+        }
+        checkState(
+                stepCut == completedCut + 1 || (!isInitialStep() && mergedCuts.roundUp(completedCut) == completedCut),
+                "the steps after cut %s are no longer known",
+                completedCut);
+        StageInput.Readiness readiness = prepareInputs();
+        if (readiness == StageInput.Readiness.UNAVAILABLE || stepCut > latestCut) {
+            return false;
+        }
+        isInStep = readiness == StageInput.Readiness.CHANGED || isInitialStep();
+        if (stepCut > completedCut + 1) {
+            output.forEachLog(log -> log.skipTo(stepCut));
+        }
+        return true;
+    }
+
+    private StageInput.Readiness prepareInputs() {
         StageInput.Readiness readiness = StageInput.Readiness.UNCHANGED;
         for (StageInput input : inputs) {
-            readiness = Comparators.max(readiness, input.prepareStep(cut));
+            readiness = Comparators.max(readiness, input.prepareStep(completedCut + 1, stepCut));
         }
         return readiness;
     }

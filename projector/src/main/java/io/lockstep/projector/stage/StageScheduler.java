@@ -8,10 +8,9 @@ import io.lockstep.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.LongSupplier;
 
 /**
- * Shares one event loop among the stages of a node. A loop iteration runs every stage that keeps up, and one slice of
+ * Shares one event loop among stages. A loop iteration runs every stage that keeps up, and one slice of
  * one backlogged stage (a build, a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
  */
 public final class StageScheduler {
@@ -24,7 +23,6 @@ public final class StageScheduler {
     private static final long MAX_BUILD_PAUSE_NANOS = MILLISECONDS.toNanos(5);
 
     private final EventLoop loop;
-    private final LongSupplier latestCut;
     private final StateCache cache;
     private final StreamPublisher publisher;
     private final long dirtyBudgetBytes;
@@ -40,14 +38,8 @@ public final class StageScheduler {
     private boolean isBacklogScheduled;
 
     /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. */
-    public StageScheduler(
-            EventLoop loop,
-            LongSupplier latestCut,
-            StateCache cache,
-            StreamPublisher publisher,
-            long dirtyBudgetBytes) {
+    public StageScheduler(EventLoop loop, StateCache cache, StreamPublisher publisher, long dirtyBudgetBytes) {
         this.loop = loop;
-        this.latestCut = latestCut;
         this.cache = cache;
         this.publisher = publisher;
         this.dirtyBudgetBytes = dirtyBudgetBytes;
@@ -135,7 +127,7 @@ public final class StageScheduler {
 
     private void runSlice(Stage stage) {
         boolean wasInStep = stage.isInStep();
-        Stage.Outcome outcome = stage.runSlice(latestCut.getAsLong());
+        Stage.Outcome outcome = stage.runSlice();
         openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
         (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
     }

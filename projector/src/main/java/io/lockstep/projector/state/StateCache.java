@@ -4,29 +4,26 @@ import io.lockstep.storage.StateReader;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** The memory budget that all operator state of a node shares, with second-chance eviction of clean entries. */
+/** The cached operator state of one event loop, with second-chance eviction of clean entries. */
 public final class StateCache {
     private final StateReader store;
-    private final long capacityBytes;
+    private final CacheBudget budget;
     private final ArrayDeque<StateEntry> evictionQueue = new ArrayDeque<>();
     private long usedBytes;
-    private long missCount;
+    private long reportedBytes;
 
-    public StateCache(StateReader store, long capacityBytes) {
+    public StateCache(StateReader store, CacheBudget budget) {
         this.store = store;
-        this.capacityBytes = capacityBytes;
+        this.budget = budget;
     }
 
     public long usedBytes() {
         return usedBytes;
     }
 
-    public long missCount() {
-        return missCount;
-    }
-
     /** Evicts down to the capacity. Call it only between slices, when operators hold no unpinned entry. */
     public void evictExcess() {
+        long capacityBytes = budget.computeLimitBytes(reportedBytes);
         while (usedBytes > capacityBytes && !evictionQueue.isEmpty()) {
             StateEntry entry = evictionQueue.remove();
             entry.isQueuedForEviction = false;
@@ -40,10 +37,12 @@ public final class StateCache {
                 entry.table.evict(entry);
             }
         }
+        budget.addUsedBytes(usedBytes - reportedBytes);
+        reportedBytes = usedBytes;
     }
 
     byte @Nullable [] readStored(byte[] storeKey) {
-        missCount++;
+        budget.countMiss();
         return store.get(storeKey);
     }
 

@@ -25,7 +25,7 @@ class SortedMultisetTest {
         SimulatedNode node = new Simulation(1).node(0);
         RandomGenerator random = node.start().loop(0).random();
         StateStore store = node.stateStores().open("state");
-        var cache = new StateCache(store, CACHE_BYTES);
+        var cache = new StateCache(store, new CacheBudget(CACHE_BYTES, 1));
         var state = new StageState(cache, new byte[] {1}, false);
         var table = new MultisetTable(state);
         TreeMap<Integer, Long> expected = new TreeMap<>();

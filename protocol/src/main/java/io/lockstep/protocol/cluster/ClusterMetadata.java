@@ -72,6 +72,12 @@ public record ClusterMetadata(
         return dataflow == null ? List.of() : dataflow.projectorNodeIds().get(partition);
     }
 
+    /** Returns the merged cuts of a dataflow. One that no longer exists skips every cut. */
+    public MergedCuts getMergedCuts(long dataflowId) {
+        Dataflow dataflow = dataflows.get(dataflowId);
+        return dataflow == null ? MergedCuts.NONE.openAt(0) : dataflow.mergedCuts();
+    }
+
     /** Returns the controller's group, then the shards. */
     public Iterable<GroupPlacement> listGroups() {
         return Iterables.concat(List.of(controller), shards);

@@ -1,6 +1,7 @@
 package io.lockstep.protocol.cluster;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A dataflow with its placement and life cycle. A node runs the replicas that are placed on it for as long as the
@@ -10,13 +11,15 @@ import java.util.List;
  * @param viewNodeIds the replicas of each view partition; a newly added one may still be copying a sibling
  * @param activeFromCut the first readable cut, or {@link #NEVER} while it is building
  * @param retiredAtCut the first cut that is no longer readable, or {@link #NEVER}
+ * @param mergedCuts the cuts that the dataflow skips in order to catch up
  */
 public record Dataflow(
         DataflowDefinition definition,
         List<List<Integer>> projectorNodeIds,
         List<List<Integer>> viewNodeIds,
         long activeFromCut,
-        long retiredAtCut) {
+        long retiredAtCut,
+        MergedCuts mergedCuts) {
     public static final long NEVER = Long.MAX_VALUE;
 
     /** The stages of the life cycle, in order. */
@@ -25,6 +28,20 @@ public record Dataflow(
         ACTIVE,
         /** Kept briefly for reads at earlier cuts. */
         RETIRED
+    }
+
+    public Dataflow {
+        // Release 0.1.0 stored no merged cuts.
+        mergedCuts = Objects.requireNonNullElse(mergedCuts, MergedCuts.NONE);
+    }
+
+    public Dataflow(
+            DataflowDefinition definition,
+            List<List<Integer>> projectorNodeIds,
+            List<List<Integer>> viewNodeIds,
+            long activeFromCut,
+            long retiredAtCut) {
+        this(definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, MergedCuts.NONE);
     }
 
     public long id() {
@@ -52,14 +69,18 @@ public record Dataflow(
     }
 
     public Dataflow withPlacement(List<List<Integer>> projectors, List<List<Integer>> views) {
-        return new Dataflow(definition, projectors, views, activeFromCut, retiredAtCut);
+        return new Dataflow(definition, projectors, views, activeFromCut, retiredAtCut, mergedCuts);
+    }
+
+    public Dataflow withMergedCuts(MergedCuts cuts) {
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, cuts);
     }
 
     public Dataflow activateAt(long cutNumber) {
-        return new Dataflow(definition, projectorNodeIds, viewNodeIds, cutNumber, retiredAtCut);
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, cutNumber, retiredAtCut, mergedCuts);
     }
 
     public Dataflow retireAt(long cutNumber) {
-        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, cutNumber);
+        return new Dataflow(definition, projectorNodeIds, viewNodeIds, activeFromCut, cutNumber, mergedCuts);
     }
 }

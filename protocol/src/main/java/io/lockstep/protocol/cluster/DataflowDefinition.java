@@ -1,5 +1,6 @@
 package io.lockstep.protocol.cluster;
 
+import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
 import java.util.List;
@@ -63,6 +64,10 @@ public record DataflowDefinition(
     /** Returns whether this release cannot continue the dataflow. Version 1 changed the lookups of partitioned views. */
     public boolean needsRebuild() {
         return compilerVersion < COMPILER_VERSION && viewPartitions > 1;
+    }
+
+    public IndexLayout planLayout() {
+        return IndexLayout.plan(plan, keys, flat, viewPartitions);
     }
 
     public boolean isChangeFeed() {

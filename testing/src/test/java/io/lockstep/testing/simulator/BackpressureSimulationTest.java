@@ -5,19 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import io.lockstep.protocol.cluster.ClusterSettings;
-import io.lockstep.protocol.stream.ChangeReader;
-import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamMessage;
-import io.lockstep.runtime.Address;
-import io.lockstep.runtime.Message;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlState;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +25,6 @@ class BackpressureSimulationTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster =
             new SimulatedCluster(simulation, 3, new ClusterSettings(2, 3, 1, 3, 1, 1, 300));
-    private final Map<Integer, Long> busyUntilNanosByNodeId = new HashMap<>();
     private final Multiset<String> outcomes = com.google.common.collect.HashMultiset.create();
     private long lastRowId;
     private boolean isWriting = true;
@@ -56,7 +48,7 @@ class BackpressureSimulationTest {
 
     @Test
     void overloadKeepsLagBoundedAndRefusesTheExcess() {
-        simulation.network().setInterceptor(this::limitBandwidth);
+        simulation.network().setInterceptor(new FrameThrottle(simulation, NANOS_PER_CHANGE));
         simulation.runFor(Duration.ofSeconds(14));
         int earlierCommitCount = outcomes.count("committed");
         outcomes.clear();
@@ -105,28 +97,5 @@ class BackpressureSimulationTest {
                 });
             }
         });
-    }
-
-    private @Nullable Message limitBandwidth(Address sender, Address destination, Message message) {
-        if (!(message instanceof StreamMessage.Frames || message instanceof StreamMessage.Statuses)) {
-            return message;
-        }
-        long startNanos =
-                Math.max(simulation.nowNanos(), busyUntilNanosByNodeId.getOrDefault(destination.nodeId(), 0L));
-        long endNanos = startNanos + 1 + countChanges(message) * NANOS_PER_CHANGE;
-        busyUntilNanosByNodeId.put(destination.nodeId(), endNanos);
-        simulation.schedule(
-                endNanos - simulation.nowNanos(), () -> simulation.network().deliver(sender, destination, message));
-        return null;
-    }
-
-    private static int countChanges(Message message) {
-        int changeCount = 0;
-        for (Frame frame : message instanceof StreamMessage.Frames frames ? frames.frames() : List.<Frame>of()) {
-            for (ChangeReader reader = new ChangeReader(frame.payload()); reader.next(); ) {
-                changeCount++;
-            }
-        }
-        return changeCount;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
@@ -89,10 +90,15 @@ final class ShapeReader implements LocalViews.LocalRead {
     private Resolution chooseCut(Dataflow current, IndexTables tables, ReadRequest request, long knownCut) {
         Retention retention = tables.getRetention();
         long newestCut = Math.min(tables.getPublishedCut(), Math.min(knownCut, current.retiredAtCut() - 1));
+        MergedCuts merged = current.mergedCuts();
         long cut = request.cut();
         if (!request.isExactCut()) {
             long oldestCut = Math.max(cut, Math.max(current.activeFromCut(), retention.horizon()));
-            cut = Math.max(oldestCut, Math.min(service.replicas.getCommonCut(), newestCut));
+            cut = Math.max(
+                    merged.roundUp(oldestCut), merged.roundDown(Math.min(service.replicas.getCommonCut(), newestCut)));
+        } else if (merged.roundUp(cut) != cut) {
+            // An open span may still end at this cut.
+            return new Unreadable(merged.roundUp(cut) == MergedCuts.OPEN ? Reason.BEHIND : Reason.EXPIRED);
         }
         if (cut > newestCut) {
             return new Unreadable(

@@ -197,7 +197,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private void applyAndPublish() {
         hasPendingChanges = !tables.applyPendingChanges();
-        long completeCut = nextPosition.cut() - 1;
+        long completeCut =
+                context.cluster().metadata().getMergedCuts(definition.id()).roundDown(nextPosition.cut() - 1);
         if (!hasPendingChanges
                 && completeCut >= definition.startCut().number()
                 && completeCut > tables.getPublishedCut()) {

@@ -81,7 +81,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         this.context = context;
         this.definition = definition;
         key = new PartitionKey(definition.id(), partition);
-        layout = IndexLayout.plan(definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions());
+        layout = definition.planLayout();
         store = new ReplicaStore(context.runtime().disk(), key);
         retryAtNanos = context.loop().nowNanos();
         holdUntilNanos = retryAtNanos;

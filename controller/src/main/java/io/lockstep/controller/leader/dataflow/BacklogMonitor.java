@@ -1,28 +1,18 @@
 package io.lockstep.controller.leader.dataflow;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.lockstep.controller.leader.Draft;
-import io.lockstep.controller.leader.NodeTracker;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
-import io.lockstep.protocol.cluster.DataflowDefinition;
-import io.lockstep.protocol.cluster.ReplicaProgress;
-import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.ViewBacklog;
-import io.lockstep.protocol.layout.IndexLayout;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from the heartbeats how far each active dataflow lags and how fast it advances. */
@@ -35,23 +25,16 @@ public final class BacklogMonitor {
     /** A dataflow that makes no progress for this long has failed rather than fallen behind. */
     private static final long MAX_REPORTED_STALL_MICROS = SECONDS.toMicros(5);
 
-    /** One heartbeat of a view replica: the cut that it had applied, and the latest cut that its node knew. */
-    private record Position(long appliedCut, long knownCut) {
-        long lagCuts() {
-            return knownCut - appliedCut;
-        }
-    }
-
     private final Map<Long, Progress> progressByDataflowId = new TreeMap<>();
     private final Draft draft;
     private final CutChain cuts;
-    private final NodeTracker nodes;
+    private final DataflowHealth health;
     private ViewBacklog backlog = ViewBacklog.EMPTY;
 
-    public BacklogMonitor(Draft draft, CutChain cuts, NodeTracker nodes) {
+    public BacklogMonitor(Draft draft, CutChain cuts, DataflowHealth health) {
         this.draft = draft;
         this.cuts = cuts;
-        this.nodes = nodes;
+        this.health = health;
     }
 
     public ViewBacklog backlog() {
@@ -72,62 +55,34 @@ public final class BacklogMonitor {
         progressByDataflowId.keySet().retainAll(Set.copyOf(Lists.transform(active, Dataflow::id)));
         List<ViewBacklog.Entry> entries = new ArrayList<>();
         for (Dataflow dataflow : active) {
-            Position position = findSlowestPartition(dataflow);
+            DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
             if (position == null) {
                 progressByDataflowId.remove(dataflow.id());
                 continue;
             }
-            Progress progress =
-                    progressByDataflowId.computeIfAbsent(dataflow.id(), _ -> new Progress(dataflow.definition()));
+            Progress progress = progressByDataflowId.computeIfAbsent(dataflow.id(), _ -> new Progress());
             progress.update(position);
             if (progress.lagMillis >= MIN_REPORTED_LAG_MILLIS && progress.stallMicros < MAX_REPORTED_STALL_MICROS) {
                 entries.add(new ViewBacklog.Entry(
-                        dataflow.id(), progress.lagMillis, progress.entriesPerSecond, progress.hasFanOut));
+                        dataflow.id(),
+                        progress.lagMillis,
+                        progress.entriesPerSecond,
+                        dataflow.definition().planLayout().hasFlatJoin()));
             }
         }
         backlog = new ViewBacklog(cuts.latestCut().number(), draft.loop().wallClockMicros(), entries);
     }
 
-    private @Nullable Position findSlowestPartition(Dataflow dataflow) {
-        return IntStream.range(0, dataflow.viewNodeIds().size())
-                .mapToObj(partition -> findMedianReplica(dataflow, partition))
-                .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(Position::lagCuts))
-                .orElse(null);
-    }
-
-    /** Of two replicas it takes the faster, since reads can avoid a minority that is slow or restarting. */
-    private @Nullable Position findMedianReplica(Dataflow dataflow, int partition) {
-        List<Position> positions = new ArrayList<>();
-        for (int nodeId : Iterables.filter(dataflow.viewNodeIds().get(partition), nodes::isLive)) {
-            ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.VIEW, partition);
-            if (progress != null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
-                positions.add(new Position(
-                        progress.appliedCut(),
-                        requireNonNull(nodes.findStatus(nodeId)).cutNumber()));
-            }
-        }
-        positions.sort(Comparator.comparingLong(Position::lagCuts));
-        return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
-    }
-
     /** The measurements of one dataflow. */
     private final class Progress {
-        final boolean hasFanOut;
         long lagMillis;
         long stallMicros;
         double entriesPerSecond;
         private @Nullable Cut previousApplied;
         private long previousTimeMicros;
 
-        Progress(DataflowDefinition definition) {
-            hasFanOut = IndexLayout.plan(
-                            definition.plan(), definition.keys(), definition.flat(), definition.viewPartitions())
-                    .hasFlatJoin();
-        }
-
         /** The time of the known cut dates the heartbeat, however long that took to arrive. */
-        void update(Position position) {
+        void update(DataflowHealth.ViewPosition position) {
             Cut applied = cuts.findCut(position.appliedCut());
             Cut known = cuts.findCut(position.knownCut());
             lagMillis = cuts.computeLagMillis(position.appliedCut(), position.knownCut());

@@ -9,6 +9,7 @@ import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.controller.state.LedgerRecord.Build;
 import io.lockstep.controller.state.LedgerRecord.Outcome;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -192,7 +193,16 @@ public final class BuildCoordinator {
         }
         boolean readable = health.assessViews(dataflow, DataflowHealth.TOLERATED_LAG_CUTS).stream()
                 .allMatch(partition -> partition.caughtUpCount() > 0);
-        return readableTimer.hasHeld(dataflowId, readable, STRAGGLER_TIMEOUT_NANOS);
+        return readableTimer.hasHeld(dataflowId, readable || hasAppliedMergedCuts(dataflow), STRAGGLER_TIMEOUT_NANOS);
+    }
+
+    /** A dataflow that has to merge cuts continually never comes closer than one span. */
+    private boolean hasAppliedMergedCuts(Dataflow dataflow) {
+        List<MergedCuts.Span> spans = dataflow.mergedCuts().spans();
+        DataflowHealth.ViewPosition position = spans.isEmpty() ? null : health.findSlowestViewPartition(dataflow);
+        return position != null
+                && position.appliedCut() >= spans.getFirst().lastCut()
+                && health.assessViews(dataflow, 0).stream().allMatch(partition -> partition.initializedCount() > 0);
     }
 
     private void activate(Build build) {

@@ -8,8 +8,11 @@ import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Interprets the progress that the replicas of a dataflow report. */
 public final class DataflowHealth {
@@ -36,6 +39,37 @@ public final class DataflowHealth {
         boolean hasFailed() {
             return !failures.isEmpty() && failures.size() == liveCount;
         }
+    }
+
+    /** One heartbeat of a view replica: the cut that it had applied, and the latest cut that its node knew. */
+    record ViewPosition(long appliedCut, long knownCut) {
+        long lagCuts() {
+            return knownCut - appliedCut;
+        }
+    }
+
+    @Nullable
+    ViewPosition findSlowestViewPartition(Dataflow dataflow) {
+        return IntStream.range(0, dataflow.viewNodeIds().size())
+                .mapToObj(partition -> findMedianReplica(dataflow, partition))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(ViewPosition::lagCuts))
+                .orElse(null);
+    }
+
+    /** Of two replicas it takes the faster, since reads can avoid a minority that is slow or restarting. */
+    private @Nullable ViewPosition findMedianReplica(Dataflow dataflow, int partition) {
+        List<ViewPosition> positions = new ArrayList<>();
+        for (int nodeId : Iterables.filter(dataflow.viewNodeIds().get(partition), nodes::isLive)) {
+            ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.VIEW, partition);
+            if (progress != null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
+                positions.add(new ViewPosition(
+                        progress.appliedCut(),
+                        requireNonNull(nodes.findStatus(nodeId)).cutNumber()));
+            }
+        }
+        positions.sort(Comparator.comparingLong(ViewPosition::lagCuts));
+        return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
     }
 
     List<Partition> assessViews(Dataflow dataflow, int maxLagCuts) {

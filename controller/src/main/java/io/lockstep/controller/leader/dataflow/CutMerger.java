@@ -1,0 +1,76 @@
+package io.lockstep.controller.leader.dataflow;
+
+import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.state.CutChain;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.MergedCuts;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a dataflow with a flat join catch up. While it lags, new cuts collect in an open span of {@link MergedCuts}, which
+ * closes when the dataflow reaches it. A row that changed many times in the span then causes one fan-out.
+ */
+public final class CutMerger {
+    private static final Logger LOG = LoggerFactory.getLogger(CutMerger.class);
+
+    /** The default wait timeout: a read at one of the skipped cuts would probably have failed anyway. */
+    private static final long START_LAG_MILLIS = 5000;
+
+    /** Applies to a dataflow that has needed merging within the history retention. */
+    private static final long CONTINUATION_LAG_MILLIS = 300;
+
+    private final Draft draft;
+    private final CutChain committedCuts;
+    private final DataflowHealth health;
+
+    public CutMerger(Draft draft, CutChain committedCuts, DataflowHealth health) {
+        this.draft = draft;
+        this.committedCuts = committedCuts;
+        this.health = health;
+    }
+
+    public void updateSpans() {
+        for (Dataflow dataflow :
+                List.copyOf(draft.metadata().current().dataflows().values())) {
+            MergedCuts updated = dataflow.definition().isChangeFeed() ? MergedCuts.NONE : planSpans(dataflow);
+            if (!updated.equals(dataflow.mergedCuts())) {
+                draft.metadata().putDataflow(dataflow.withMergedCuts(updated));
+            }
+        }
+    }
+
+    private MergedCuts planSpans(Dataflow dataflow) {
+        long latestCut = draft.latestCut().number();
+        long retainedCut = draft.metadata().current().retainedCut().number();
+        DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
+        long appliedCut = position == null ? dataflow.definition().startCut().number() : position.appliedCut();
+        MergedCuts merged = dataflow.mergedCuts().compactBefore(retainedCut);
+        MergedCuts.Span open = merged.findSpan(MergedCuts.OPEN);
+        if (open != null && appliedCut + 1 < open.firstCut()) {
+            return merged;
+        }
+        merged = merged.closeAt(latestCut);
+        boolean isBuilding = dataflow.state() == Dataflow.State.BUILDING;
+        boolean isContinuation = !merged.spans().isEmpty()
+                && merged.spans().getLast().lastCut()
+                        >= Math.max(retainedCut + 1, isBuilding ? 0 : dataflow.activeFromCut());
+        long lagMillis = position == null && !isBuilding
+                ? 0
+                : committedCuts.computeLagMillis(
+                        appliedCut, position == null ? committedCuts.latestCut().number() : position.knownCut());
+        if (lagMillis < (isContinuation ? CONTINUATION_LAG_MILLIS : START_LAG_MILLIS)
+                || !dataflow.definition().planLayout().hasFlatJoin()) {
+            return merged;
+        }
+        if (!isContinuation && open == null) {
+            LOG.info(
+                    "Merging the cuts of dataflow {} of {}, which lags by {} ms",
+                    dataflow.id(),
+                    dataflow.definition().relationName(),
+                    lagMillis);
+        }
+        return merged.openAt(latestCut + 1);
+    }
+}

@@ -1,0 +1,221 @@
+package io.lockstep.projector;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lockstep.projector.input.ShardInputs;
+import io.lockstep.projector.output.StreamPublisher;
+import io.lockstep.projector.stage.StageId;
+import io.lockstep.projector.stage.StageScheduler;
+import io.lockstep.projector.stage.StageServices;
+import io.lockstep.projector.state.CacheBudget;
+import io.lockstep.projector.state.StateCache;
+import io.lockstep.projector.state.StoreUpdate;
+import io.lockstep.projector.state.StoreWriter;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.protocol.stream.StreamSubscriber;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.StateStore;
+import io.lockstep.storage.StorageException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Runs and checkpoints the dataflow partitions of one event loop. */
+final class ProjectorWorker {
+    private static final long CHECKPOINT_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+    /**
+     * A stage checkpoints in one of this many intervals. Storing a group costs several times as much as updating it, so
+     * rare checkpoints save CPU; the price is a longer replay after a restart, while a sibling serves the streams.
+     */
+    private static final int INTERVALS_PER_CHECKPOINT = 4;
+
+    /** Lets the requested checkpoints be written first, so that one flush makes them all durable. */
+    private static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long OUTPUT_RETENTION_BYTES = 2L << 30;
+
+    /** What the workers of a node share. {@code dirtyBudgetBytes} applies to each of them. */
+    record Resources(
+            NodeRuntime runtime,
+            ClusterView cluster,
+            StateStore store,
+            CacheBudget cacheBudget,
+            long dirtyBudgetBytes,
+            Consumer<Exception> onStoreFailure) {}
+
+    private record PartitionId(long dataflowId, int partition) {}
+
+    private final NodeRuntime runtime;
+    private final EventLoop loop;
+    private final ClusterView cluster;
+    private final StateStore store;
+    private final ProjectorServices services;
+    private final int index;
+    private final int workerCount;
+    private final Map<PartitionId, ProjectorReplica> replicas = new LinkedHashMap<>();
+    private final Set<PartitionId> deletingPartitions = new HashSet<>();
+    private volatile List<ProjectorReplica> publishedReplicas = List.of();
+    private volatile boolean isStarted;
+    private long intervalCount;
+    private long usableDiskBytes = Long.MAX_VALUE;
+
+    ProjectorWorker(Resources resources, int index, int workerCount) {
+        this.index = index;
+        this.workerCount = workerCount;
+        runtime = resources.runtime();
+        cluster = resources.cluster();
+        store = resources.store();
+        loop = runtime.loop(Service.PROJECTOR.lane() + index);
+        services = createServices(resources, Service.PROJECTOR.lane() + index);
+        loop.execute(this::start);
+    }
+
+    /** Returns the index of the worker that runs a partition of a dataflow. */
+    static int computeIndex(long dataflowId, int partition, int workerCount) {
+        return Math.floorMod(dataflowId + partition, workerCount);
+    }
+
+    /** Thread-safe. */
+    boolean isCaughtUp() {
+        return isStarted && publishedReplicas.stream().allMatch(ProjectorReplica::isCaughtUp);
+    }
+
+    /** Thread-safe. */
+    Stream<ReplicaProgress> listProgress() {
+        return publishedReplicas.stream().map(ProjectorReplica::getProgress);
+    }
+
+    /** Passes a subscriber's message to this worker's event loop. Thread-safe. */
+    void deliver(Address subscriber, StreamMessage message) {
+        loop.execute(() -> {
+            services.stages().publisher().onMessage(subscriber, message);
+            services.stages().scheduler().scheduleRound();
+        });
+    }
+
+    private ProjectorServices createServices(Resources resources, int lane) {
+        RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
+        var cache = new StateCache(store, resources.cacheBudget());
+        var publisher = new StreamPublisher(rpc.endpoint());
+        var scheduler = new StageScheduler(loop, cache, publisher, resources.dirtyBudgetBytes());
+        var writer = new StoreWriter(loop, store, resources.onStoreFailure());
+        return new ProjectorServices(
+                cluster,
+                rpc,
+                new StageServices(
+                        cluster,
+                        store,
+                        writer,
+                        cache,
+                        publisher,
+                        scheduler,
+                        OUTPUT_RETENTION_BYTES,
+                        () -> usableDiskBytes),
+                new ShardInputs(runtime, lane, cluster, scheduler::wake),
+                new StreamSubscriber(runtime.network(), lane, cluster),
+                resources.onStoreFailure());
+    }
+
+    private void start() {
+        cluster.addCutListener(loop, services.stages().scheduler()::wake);
+        cluster.addMetadataListener(loop, this::applyPlacement);
+        try {
+            applyPlacement();
+            deleteOrphanedState();
+        } catch (StorageException e) {
+            services.onStoreFailure().accept(e);
+            return;
+        }
+        isStarted = true;
+        loop.schedule(CHECKPOINT_INTERVAL_NANOS, this::requestCheckpoints);
+    }
+
+    private void applyPlacement() {
+        Set<PartitionId> removed = new LinkedHashSet<>(replicas.keySet());
+        for (Dataflow dataflow : cluster.metadata().dataflows().values()) {
+            for (int partition = 0; partition < dataflow.projectorNodeIds().size(); partition++) {
+                PartitionId id = new PartitionId(dataflow.id(), partition);
+                if (computeIndex(dataflow.id(), partition, workerCount) == index
+                        && dataflow.projectorNodeIds().get(partition).contains(runtime.nodeId())
+                        && !deletingPartitions.contains(id)) {
+                    replicas.computeIfAbsent(id, _ -> new ProjectorReplica(dataflow, id.partition(), services));
+                    removed.remove(id);
+                }
+            }
+        }
+        removed.forEach(this::deleteReplica);
+        publishedReplicas = List.copyOf(replicas.values());
+    }
+
+    private void deleteReplica(PartitionId id) {
+        deletingPartitions.add(id);
+        requireNonNull(replicas.remove(id)).delete(() -> {
+            deletingPartitions.remove(id);
+            applyPlacement();
+        });
+    }
+
+    private void deleteOrphanedState() {
+        Set<ByteKey> orphans = new TreeSet<>(ProjectorStore.listStagePrefixes(store));
+        listStages().forEach(stage -> orphans.remove(new ByteKey(stage.id().toPrefix())));
+        orphans.removeIf(prefix -> {
+            StageId id = StageId.fromPrefix(prefix.bytes());
+            return computeIndex(id.dataflowId(), id.partition(), workerCount) != index;
+        });
+        StoreUpdate update = new StoreUpdate();
+        orphans.forEach(prefix -> update.deletePrefix(prefix.bytes()));
+        services.stages().writer().write(update, () -> {});
+    }
+
+    private void requestCheckpoints() {
+        // The output of the retained cut itself is kept: for a build it is the initial content.
+        long firstNeededCut = cluster.metadata().retainedCut().number();
+        intervalCount++;
+        listStages()
+                .filter(stage -> !stage.hasDurableCheckpoint()
+                        || (intervalCount + stage.id().dataflowId()) % INTERVALS_PER_CHECKPOINT == 0)
+                .forEach(stage -> stage.requestCheckpoint(firstNeededCut));
+        services.stages().publisher().expireSubscribers();
+        loop.runBlocking(
+                runtime.disk()::usableBytes, byteCount -> usableDiskBytes = byteCount, _ -> usableDiskBytes = 0);
+        loop.schedule(FLUSH_DELAY_NANOS, this::flushCheckpoints);
+    }
+
+    private void flushCheckpoints() {
+        List<Runnable> acknowledgements = listStages()
+                .map(StageReplica::prepareFlush)
+                .filter(Objects::nonNull)
+                .toList();
+        Runnable onDurable = () -> {
+            acknowledgements.forEach(Runnable::run);
+            loop.schedule(CHECKPOINT_INTERVAL_NANOS - FLUSH_DELAY_NANOS, this::requestCheckpoints);
+        };
+        if (acknowledgements.isEmpty()) {
+            onDurable.run();
+        } else {
+            services.stages().writer().flush(onDurable);
+        }
+    }
+
+    private Stream<StageReplica> listStages() {
+        return replicas.values().stream().flatMap(replica -> replica.stages().stream());
+    }
+}

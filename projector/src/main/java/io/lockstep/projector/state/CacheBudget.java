@@ -1,0 +1,38 @@
+package io.lockstep.projector.state;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The memory that the {@link StateCache}s of a node share. One may use what the others leave. Thread-safe. */
+public final class CacheBudget {
+    private final long capacityBytes;
+    private final int cacheCount;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final LongAdder missCount = new LongAdder();
+
+    public CacheBudget(long capacityBytes, int cacheCount) {
+        this.capacityBytes = capacityBytes;
+        this.cacheCount = cacheCount;
+    }
+
+    public long usedBytes() {
+        return usedBytes.get();
+    }
+
+    public long missCount() {
+        return missCount.sum();
+    }
+
+    /** Returns the capacity of a cache that has reported {@code reportedBytes} through {@link #addUsedBytes}. */
+    long computeLimitBytes(long reportedBytes) {
+        return Math.max(capacityBytes / cacheCount, capacityBytes - (usedBytes.get() - reportedBytes));
+    }
+
+    void addUsedBytes(long byteCount) {
+        usedBytes.addAndGet(byteCount);
+    }
+
+    void countMiss() {
+        missCount.increment();
+    }
+}
