@@ -30,14 +30,14 @@ final class ProjectorStore {
             stores.delete(CORRUPTION_MARKER);
         }
         try {
-            return stores.open(NAME);
+            return stores.openWithShortLivedValues(NAME);
         } catch (StorageException e) {
             if (!e.isCorruption()) {
                 throw e;
             }
             LOG.warn("Discarding the corrupt state store {}", NAME, e);
             stores.delete(NAME);
-            return stores.open(NAME);
+            return stores.openWithShortLivedValues(NAME);
         }
     }
 

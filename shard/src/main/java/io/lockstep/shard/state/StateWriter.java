@@ -1,5 +1,7 @@
 package io.lockstep.shard.state;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Cancellable;
@@ -19,13 +21,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes applied entries behind to the store, and periodically makes them durable. All modifications of the store
  * run off the loop, one at a time, in the order of submission.
+ *
+ * <p>Many changes of one shard cost less per change than few, but writing all shards at once stalls the loop. So the
+ * shards take turns, the longest waiting first. See journal/background-storage.md.
  */
 public final class StateWriter {
     private static final long WRITE_DELAY_NANOS = SECONDS.toNanos(2);
     /** Every few flushes, however small, cause a compaction that rewrites a whole level. */
     private static final long FLUSH_DELAY_NANOS = SECONDS.toNanos(60);
 
-    private static final long MAX_BATCH_BYTES = 4 << 20;
+    private static final long MAX_DIRTY_BYTES = 4 << 20;
+/** A write takes at most this fraction of the dirty shards, unless the store is falling behind. */
+private static final int TURN_COUNT = 16;
     /** Bounds the log that a restart replays. */
     private static final long MAX_UNFLUSHED_BYTES = 96 << 20;
 
@@ -36,12 +43,21 @@ public final class StateWriter {
         void onDurable(AppliedState state, long index);
     }
 
-    private final EventLoop loop;
+    private static final class DirtyShard {
+final AppliedState state;
+final long sinceNanos;
+long byteCount;
+
+DirtyShard(AppliedState state, long sinceNanos) { this.state = state; this.sinceNanos = sinceNanos; }
+}
+
+private final EventLoop loop;
     private final ShardStore store;
     private final long maxBacklogBytes;
     private final Listener listener;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final Int2ObjectMap<AppliedState> dirtyStates = new Int2ObjectOpenHashMap<>();
+    /** In the order in which they became dirty. */
+private final Int2ObjectMap<DirtyShard> dirtyShards = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<AppliedState> unflushedStates = new Int2ObjectOpenHashMap<>();
     private long dirtyBytes;
     private long writingBytes;
@@ -63,29 +79,27 @@ public final class StateWriter {
     }
 
     public void markDirty(AppliedState state, int entryBytes) {
-        dirtyStates.put(state.shardId(), state);
-        dirtyBytes += entryBytes;
-        writeIfBatchIsFull();
-        if (!writeScheduled) {
-            writeScheduled = true;
-            loop.schedule(WRITE_DELAY_NANOS, () -> {
-                writeScheduled = false;
-                writeDirtyStates();
-            });
-        }
+        DirtyShard shard = dirtyShards.get(state.shardId());
+if (shard == null) {
+shard = new DirtyShard(state, loop.nowNanos());
+dirtyShards.put(state.shardId(), shard);
+scheduleTurn();
+}
+shard.byteCount += entryBytes;
+dirtyBytes += entryBytes;
+writeIfFull();
     }
 
     /** Passes a snapshot of the store in which {@code state} is at its current applied position. */
     public void openSnapshot(AppliedState state, Consumer<StateSnapshot> callback) {
-        if (dirtyStates.remove(state.shardId()) != null) {
-            write(List.of(state), 0);
-        }
+        DirtyShard shard = dirtyShards.get(state.shardId());
+if (shard != null) { write(List.of(shard)); }
         submit(store.data()::openSnapshot, callback);
     }
 
     /** Deletes everything of a shard, including its unwritten entries. */
     public void deleteShard(int shardId) {
-        dirtyStates.remove(shardId);
+        removeDirtyShard(shardId);
         submitBatch(batch -> store.addShardDeletion(batch, shardId), () -> {});
     }
 
@@ -117,21 +131,41 @@ public final class StateWriter {
         }
     }
 
-    private void writeIfBatchIsFull() {
-        if (writingBytes == 0 && dirtyBytes >= Math.min(MAX_BATCH_BYTES, maxBacklogBytes / 4)) {
-            writeDirtyStates();
-        }
-    }
+    private void scheduleTurn() {
+if (!writeScheduled && !dirtyShards.isEmpty()) {
+writeScheduled = true;
+loop.schedule(WRITE_DELAY_NANOS / TURN_COUNT, () -> {
+writeScheduled = false;
+writeOldestShards(1.0 / TURN_COUNT, WRITE_DELAY_NANOS / 2);
+scheduleTurn();
+});
+}
+}
 
-    private void writeDirtyStates() {
-        List<AppliedState> states = new ArrayList<>(dirtyStates.values());
-        states.sort(Comparator.comparingInt(AppliedState::shardId));
-        write(states, dirtyBytes);
-        dirtyStates.clear();
-        dirtyBytes = 0;
-    }
+private void writeIfFull() {
+long excessBytes = dirtyBytes - Math.min(MAX_DIRTY_BYTES, maxBacklogBytes / 4);
+if (writingBytes == 0 && excessBytes > 0) {
+writeOldestShards(Math.max(1.0 / TURN_COUNT, (double) excessBytes / dirtyBytes), 0);
+}
+}
 
-    private void write(List<AppliedState> states, long byteCount) {
+private void writeOldestShards(double share, long minAgeNanos) {
+List<DirtyShard> shards = dirtyShards.values().stream()
+.limit((long) Math.ceil(share * dirtyShards.size()))
+.filter(shard -> loop.nowNanos() - shard.sinceNanos >= minAgeNanos)
+.toList();
+if (!shards.isEmpty()) { write(shards); }
+}
+
+private void removeDirtyShard(int shardId) {
+DirtyShard shard = dirtyShards.remove(shardId);
+if (shard != null) { dirtyBytes -= shard.byteCount; }
+}
+
+private void write(List<DirtyShard> shards) {
+List<AppliedState> states = shards.stream().map(shard -> shard.state).toList();
+long byteCount = shards.stream().mapToLong(shard -> shard.byteCount).sum();
+states.forEach(state -> removeDirtyShard(state.shardId()));
         List<AppliedState.Delta> deltas =
                 states.stream().map(AppliedState::captureDelta).toList();
         writingBytes += byteCount;
@@ -144,8 +178,7 @@ public final class StateWriter {
                 unflushedStates.put(state.shardId(), state);
                 listener.onWritten(state);
             }
-            scheduleFlush();
-            writeIfBatchIsFull();
+            scheduleFlush(); writeIfFull();
         });
     }
 
