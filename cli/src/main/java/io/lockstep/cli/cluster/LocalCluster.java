@@ -39,6 +39,8 @@ public final class LocalCluster {
     private static final long MAX_DEFAULT_MEMORY_BYTES = 8L << 30;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+/** When every node was down, none serves a view until its log is replayed or, after an upgrade, it is rebuilt. */
+private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
     private static final String SETTINGS_FILE = "cluster.properties";
 
     private final Path directory;
@@ -148,7 +150,10 @@ public final class LocalCluster {
                 throw new IOException("the nodes did not join within " + START_TIMEOUT.toSeconds()
                         + " s; see the logs in " + directory);
             }
-            waitUntil(processes, LocalNode::isReady, CATCH_UP_TIMEOUT);
+            if (!waitUntil(processes, LocalNode::isReady, CATCH_UP_TIMEOUT) && stoppedNodes.equals(nodes)) {
+System.out.printf("The nodes are still recovering; waiting up to %d minutes%n", RECOVERY_TIMEOUT.toMinutes());
+waitUntil(processes, LocalNode::isReady, RECOVERY_TIMEOUT);
+}
         } catch (IOException e) {
             processes.values().forEach(Process::destroyForcibly);
             throw e;
