@@ -1,5 +1,7 @@
 package io.lockstep.sql.type;
 
+import java.util.OptionalLong;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.SqlException;
@@ -33,7 +35,7 @@ final class DateTimeParser {
     private static final Pattern ZONE_NAME = Pattern.compile(" *([a-z][\\w/+:-]*)");
     private static final ImmutableSet<String> RELATIVE_VALUES =
             ImmutableSet.of("now", "today", "tomorrow", "yesterday");
-    private static final int MAX_OFFSET_HOURS = 15;
+    static final int MAX_OFFSET_HOURS = 15;
 
     private final String input;
     private final TypeKind kind;
@@ -52,7 +54,9 @@ final class DateTimeParser {
 
     /** Returns a value of {@code kind}: DATE, TIME, TIMESTAMP or TIMESTAMPTZ. */
     static long parse(String input, TypeKind kind, ZoneId sessionZone) {
-        String text = input.strip().toLowerCase(Locale.ROOT);
+        OptionalLong isoValue = kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ ? IsoTimestampParser.tryParse(input, kind, sessionZone) : OptionalLong.empty();
+if (isoValue.isPresent()) { return isoValue.getAsLong(); }
+String text = input.strip().toLowerCase(Locale.ROOT);
         if (kind != TypeKind.TIME && (text.equals("infinity") || text.equals("-infinity") || text.equals("epoch"))) {
             long timestamp = text.equals("epoch")
                     ? DateTimes.fromUnixMicros(0)
