@@ -1,0 +1,61 @@
+package io.lockstep.testing.simulator;
+
+import io.lockstep.protocol.cluster.ClusterSettings;
+import java.time.Duration;
+import java.io.IOException;
+import io.lockstep.view.table.PartitionKey;
+import io.lockstep.view.durability.ReplicaStore;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.testing.simulator.SqlClient.Response;
+
+/** Every node starts without view state that it can use, as after an upgrade that changes the format of views. */
+class LostViewsSimulationTest {
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(simulation, 3, new ClusterSettings(4, 3, 2, 3, 1, 1, 300));
+
+    @Test
+    void nodesRecoverUntilViewsAreRebuilt() throws IOException {
+        cluster.startNodesAndWait();
+        cluster.executeWithRetries("CREATE TABLE items (id bigint PRIMARY KEY, label text)");
+        cluster.executeWithRetries("CREATE MATERIALIZED VIEW labels AS SELECT * FROM items");
+        cluster.executeWithRetries("INSERT INTO items VALUES (7, 'seven')");
+        // Projectors release the start of their output, so that replaying it is no way to recover.
+        for (int id = 100; id < 160; id++) {
+            cluster.executeWithRetries("INSERT INTO items VALUES (" + id + ", '')");
+            simulation.runFor(Duration.ofSeconds(2));
+        }
+        long oldDataflowId = findStoredDataflowId(0);
+        for (int nodeId : cluster.nodeIds()) {
+            replaceViewsByObsoleteFormat(simulation.node(nodeId));
+        }
+
+        cluster.nodeIds().forEach(cluster::startNode);
+        simulation.runUntil(() -> cluster.isCaughtUp(0), Duration.ofMinutes(1));
+
+        Response response = cluster.executeAndWait(0, "SET lockstep.wait_timeout = '1ms'", "SELECT * FROM labels WHERE id = 7");
+        assertThat(response.isSuccess()).as("%s", response).isTrue();
+        assertThat(response.results().getLast()).containsExactly("7,seven");
+        simulation.runFor(Duration.ofSeconds(5));
+assertThat(findStoredDataflowId(0)).isGreaterThan(oldDataflowId);
+        assertThat(simulation.node(0).stateStores().listNames()).doesNotContain("views-1");
+        assertThat(simulation.node(0).disk().list("view-logs")).isEmpty();
+    }
+
+    private long findStoredDataflowId(int nodeId) throws IOException {
+        return ReplicaStore.listPartitions(simulation.node(nodeId).disk()).getLast().dataflowId();
+    }
+
+    private static void replaceViewsByObsoleteFormat(SimulatedNode node) throws IOException {
+        node.kill();
+        for (PartitionKey key : ReplicaStore.listPartitions(node.disk())) {
+            new ReplicaStore(node.disk(), key).delete();
+        }
+        node.stateStores().open("views-1").close();
+        node.disk().open("view-logs/1-0.log").close();
+    }
+}
