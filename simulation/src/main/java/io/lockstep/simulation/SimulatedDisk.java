@@ -173,6 +173,15 @@ public final class SimulatedDisk implements Disk {
         }
 
         @Override
+        public boolean tryReadCached(long position, byte[] destination) {
+            boolean isCached = !closed && position + destination.length <= content.size() && random.nextInt(8) != 0;
+            if (isCached) {
+                content.read(Math.toIntExact(position), ByteBuffer.wrap(destination));
+            }
+            return isCached;
+        }
+
+        @Override
         public void write(long position, ByteBuffer source) throws IOException {
             if (position + source.remaining() > size()) {
                 checkSpace();

@@ -27,7 +27,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private static final String DELETED_SUFFIX = ".deleted";
     private static final long MEBIBYTE = 1 << 20;
     private static final int MIN_BLOB_BYTES = 16 << 10;
-private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int TARGET_SORTED_RUN_COUNT = 8;
 
     static {
@@ -43,7 +43,7 @@ private static final int BLOOM_BITS_PER_KEY = 10;
             .setMinMergeWidth(3)
             .setMaxSizeAmplificationPercent(150);
     private final Options options;
-private final Options blobOptions;
+    private final Options blobOptions;
 
     /** Creates a factory whose stores together use about {@code memoryBytes} outside the heap. */
     public RocksStateStoreFactory(Path directory, long memoryBytes) {
@@ -51,15 +51,15 @@ private final Options blobOptions;
         this.cache = new LRUCache(memoryBytes, -1, false, 0.5);
         this.writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
         this.options = createOptions(memoryBytes);
-this.blobOptions = createOptions(memoryBytes)
-.setEnableBlobFiles(true)
-.setMinBlobSize(MIN_BLOB_BYTES)
-// Keeps the few values that do live long from pinning their files.
-.setEnableBlobGarbageCollection(true);
-}
+        this.blobOptions = createOptions(memoryBytes)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(MIN_BLOB_BYTES)
+                // Keeps the few values that do live long from pinning their files.
+                .setEnableBlobGarbageCollection(true);
+    }
 
-private Options createOptions(long memoryBytes) {
-return new Options()
+    private Options createOptions(long memoryBytes) {
+        return new Options()
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(createTableConfig())
                 .setWriteBufferManager(writeBuffers)
@@ -96,12 +96,16 @@ return new Options()
     }
 
     @Override
-    public StateStore open(String name) { return open(name, options); }
+    public StateStore open(String name) {
+        return open(name, options);
+    }
 
-@Override
-public StateStore openWithShortLivedValues(String name) { return open(name, blobOptions); }
+    @Override
+    public StateStore openWithShortLivedValues(String name) {
+        return open(name, blobOptions);
+    }
 
-private StateStore open(String name, Options storeOptions) {
+    private StateStore open(String name, Options storeOptions) {
         try {
             Path path = Files.createDirectories(directory.resolve(name));
             return new RocksStateStore(name, RocksDB.open(storeOptions, path.toString()));

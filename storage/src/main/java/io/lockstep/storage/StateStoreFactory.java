@@ -12,9 +12,11 @@ public interface StateStoreFactory {
     StateStore open(String name);
 
     /** Opens a store whose large values are soon deleted, such as log segments, so that compaction need not rewrite them. */
-default StateStore openWithShortLivedValues(String name) { return open(name); }
+    default StateStore openWithShortLivedValues(String name) {
+        return open(name);
+    }
 
-List<String> listNames();
+    List<String> listNames();
 
     /** Deletes a store that is not open. */
     void delete(String name);

@@ -1,15 +1,14 @@
 package io.lockstep.storage;
 
-import java.io.IOException;
-import com.google.common.io.MoreFiles;
-import java.util.Random;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,26 +18,30 @@ class RocksStateStoreTest {
     Path directory;
 
     @Test
-void reclaimsSpaceOfShortLivedValues() throws IOException {
-byte[] segment = new byte[256 << 10];
-new Random(1).nextBytes(segment);
-try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
-try (StateStore store = factory.openWithShortLivedValues("segments")) {
-for (int key = 0; key < 120; key++) {
-StateStore.Batch batch = store.newBatch();
-batch.put(createKey(key), segment);
-batch.deleteRange(createKey(1), createKey(key));
-batch.write();
-store.flush();
-}
-assertThat(store.getAll(List.of(createKey(0), createKey(1), createKey(119)))).containsExactly(segment, null, segment);
-}
-}
-// RocksDB stops writes before 36 flushes await compaction.
-assertThat(MoreFiles.listFiles(directory.resolve("segments")).stream().mapToLong(path -> path.toFile().length()).sum()).isLessThan(50L * segment.length);
-}
+    void reclaimsSpaceOfShortLivedValues() throws IOException {
+        byte[] segment = new byte[256 << 10];
+        new Random(1).nextBytes(segment);
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
+            try (StateStore store = factory.openWithShortLivedValues("segments")) {
+                for (int key = 0; key < 120; key++) {
+                    StateStore.Batch batch = store.newBatch();
+                    batch.put(createKey(key), segment);
+                    batch.deleteRange(createKey(1), createKey(key));
+                    batch.write();
+                    store.flush();
+                }
+                assertThat(store.getAll(List.of(createKey(0), createKey(1), createKey(119))))
+                        .containsExactly(segment, null, segment);
+            }
+        }
+        // RocksDB stops writes before 36 flushes await compaction.
+        assertThat(MoreFiles.listFiles(directory.resolve("segments")).stream()
+                        .mapToLong(path -> path.toFile().length())
+                        .sum())
+                .isLessThan(50L * segment.length);
+    }
 
-@Test
+    @Test
     void appliesBatchesInOrderAndKeepsThemAfterFlush() {
         try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
             try (StateStore store = factory.open("example")) {

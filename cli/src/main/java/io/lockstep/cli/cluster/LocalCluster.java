@@ -39,8 +39,9 @@ public final class LocalCluster {
     private static final long MAX_DEFAULT_MEMORY_BYTES = 8L << 30;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
-/** When every node was down, none serves a view until its log is replayed or, after an upgrade, it is rebuilt. */
-private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+    /** When every node was down, none serves a view until its log is replayed or, after an upgrade, it is rebuilt. */
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+
     private static final String SETTINGS_FILE = "cluster.properties";
 
     private final Path directory;
@@ -151,9 +152,10 @@ private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(10);
                         + " s; see the logs in " + directory);
             }
             if (!waitUntil(processes, LocalNode::isReady, CATCH_UP_TIMEOUT) && stoppedNodes.equals(nodes)) {
-System.out.printf("The nodes are still recovering; waiting up to %d minutes%n", RECOVERY_TIMEOUT.toMinutes());
-waitUntil(processes, LocalNode::isReady, RECOVERY_TIMEOUT);
-}
+                System.out.printf(
+                        "The nodes are still recovering; waiting up to %d minutes%n", RECOVERY_TIMEOUT.toMinutes());
+                waitUntil(processes, LocalNode::isReady, RECOVERY_TIMEOUT);
+            }
         } catch (IOException e) {
             processes.values().forEach(Process::destroyForcibly);
             throw e;

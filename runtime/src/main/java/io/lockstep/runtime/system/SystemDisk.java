@@ -38,7 +38,7 @@ public final class SystemDisk implements Disk {
         if (!existed) {
             syncParent(file);
         }
-        return new ChannelFile(file, channel);
+        return new ChannelFile(file, channel, new CachedFileReader(file));
     }
 
     @Override
@@ -80,7 +80,7 @@ public final class SystemDisk implements Disk {
         }
     }
 
-    private record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+    private record ChannelFile(Path path, FileChannel channel, CachedFileReader cachedReader) implements DiskFile {
         @Override
         public long size() throws IOException {
             return channel.size();
@@ -96,6 +96,11 @@ public final class SystemDisk implements Disk {
                 }
                 destination.position(destination.position() + count);
             }
+        }
+
+        @Override
+        public boolean tryReadCached(long position, byte[] destination) {
+            return cachedReader.tryRead(position, destination);
         }
 
         @Override
@@ -118,6 +123,7 @@ public final class SystemDisk implements Disk {
 
         @Override
         public void close() throws IOException {
+            cachedReader.close();
             channel.close();
         }
 

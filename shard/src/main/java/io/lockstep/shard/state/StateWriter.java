@@ -1,18 +1,16 @@
 package io.lockstep.shard.state;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -31,8 +29,8 @@ public final class StateWriter {
     private static final long FLUSH_DELAY_NANOS = SECONDS.toNanos(60);
 
     private static final long MAX_DIRTY_BYTES = 4 << 20;
-/** A write takes at most this fraction of the dirty shards, unless the store is falling behind. */
-private static final int TURN_COUNT = 16;
+    /** A write takes at most this fraction of the dirty shards, unless the store is falling behind. */
+    private static final int TURN_COUNT = 16;
     /** Bounds the log that a restart replays. */
     private static final long MAX_UNFLUSHED_BYTES = 96 << 20;
 
@@ -44,20 +42,24 @@ private static final int TURN_COUNT = 16;
     }
 
     private static final class DirtyShard {
-final AppliedState state;
-final long sinceNanos;
-long byteCount;
+        final AppliedState state;
+        final long sinceNanos;
+        long byteCount;
 
-DirtyShard(AppliedState state, long sinceNanos) { this.state = state; this.sinceNanos = sinceNanos; }
-}
+        DirtyShard(AppliedState state, long sinceNanos) {
+            this.state = state;
+            this.sinceNanos = sinceNanos;
+        }
+    }
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final ShardStore store;
     private final long maxBacklogBytes;
     private final Listener listener;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     /** In the order in which they became dirty. */
-private final Int2ObjectMap<DirtyShard> dirtyShards = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<DirtyShard> dirtyShards = new Int2ObjectLinkedOpenHashMap<>();
+
     private final Int2ObjectMap<AppliedState> unflushedStates = new Int2ObjectOpenHashMap<>();
     private long dirtyBytes;
     private long writingBytes;
@@ -80,20 +82,22 @@ private final Int2ObjectMap<DirtyShard> dirtyShards = new Int2ObjectLinkedOpenHa
 
     public void markDirty(AppliedState state, int entryBytes) {
         DirtyShard shard = dirtyShards.get(state.shardId());
-if (shard == null) {
-shard = new DirtyShard(state, loop.nowNanos());
-dirtyShards.put(state.shardId(), shard);
-scheduleTurn();
-}
-shard.byteCount += entryBytes;
-dirtyBytes += entryBytes;
-writeIfFull();
+        if (shard == null) {
+            shard = new DirtyShard(state, loop.nowNanos());
+            dirtyShards.put(state.shardId(), shard);
+            scheduleTurn();
+        }
+        shard.byteCount += entryBytes;
+        dirtyBytes += entryBytes;
+        writeIfFull();
     }
 
     /** Passes a snapshot of the store in which {@code state} is at its current applied position. */
     public void openSnapshot(AppliedState state, Consumer<StateSnapshot> callback) {
         DirtyShard shard = dirtyShards.get(state.shardId());
-if (shard != null) { write(List.of(shard)); }
+        if (shard != null) {
+            write(List.of(shard));
+        }
         submit(store.data()::openSnapshot, callback);
     }
 
@@ -132,40 +136,44 @@ if (shard != null) { write(List.of(shard)); }
     }
 
     private void scheduleTurn() {
-if (!writeScheduled && !dirtyShards.isEmpty()) {
-writeScheduled = true;
-loop.schedule(WRITE_DELAY_NANOS / TURN_COUNT, () -> {
-writeScheduled = false;
-writeOldestShards(1.0 / TURN_COUNT, WRITE_DELAY_NANOS / 2);
-scheduleTurn();
-});
-}
-}
+        if (!writeScheduled && !dirtyShards.isEmpty()) {
+            writeScheduled = true;
+            loop.schedule(WRITE_DELAY_NANOS / TURN_COUNT, () -> {
+                writeScheduled = false;
+                writeOldestShards(1.0 / TURN_COUNT, WRITE_DELAY_NANOS / 2);
+                scheduleTurn();
+            });
+        }
+    }
 
-private void writeIfFull() {
-long excessBytes = dirtyBytes - Math.min(MAX_DIRTY_BYTES, maxBacklogBytes / 4);
-if (writingBytes == 0 && excessBytes > 0) {
-writeOldestShards(Math.max(1.0 / TURN_COUNT, (double) excessBytes / dirtyBytes), 0);
-}
-}
+    private void writeIfFull() {
+        long excessBytes = dirtyBytes - Math.min(MAX_DIRTY_BYTES, maxBacklogBytes / 4);
+        if (writingBytes == 0 && excessBytes > 0) {
+            writeOldestShards(Math.max(1.0 / TURN_COUNT, (double) excessBytes / dirtyBytes), 0);
+        }
+    }
 
-private void writeOldestShards(double share, long minAgeNanos) {
-List<DirtyShard> shards = dirtyShards.values().stream()
-.limit((long) Math.ceil(share * dirtyShards.size()))
-.filter(shard -> loop.nowNanos() - shard.sinceNanos >= minAgeNanos)
-.toList();
-if (!shards.isEmpty()) { write(shards); }
-}
+    private void writeOldestShards(double share, long minAgeNanos) {
+        List<DirtyShard> shards = dirtyShards.values().stream()
+                .limit((long) Math.ceil(share * dirtyShards.size()))
+                .filter(shard -> loop.nowNanos() - shard.sinceNanos >= minAgeNanos)
+                .toList();
+        if (!shards.isEmpty()) {
+            write(shards);
+        }
+    }
 
-private void removeDirtyShard(int shardId) {
-DirtyShard shard = dirtyShards.remove(shardId);
-if (shard != null) { dirtyBytes -= shard.byteCount; }
-}
+    private void removeDirtyShard(int shardId) {
+        DirtyShard shard = dirtyShards.remove(shardId);
+        if (shard != null) {
+            dirtyBytes -= shard.byteCount;
+        }
+    }
 
-private void write(List<DirtyShard> shards) {
-List<AppliedState> states = shards.stream().map(shard -> shard.state).toList();
-long byteCount = shards.stream().mapToLong(shard -> shard.byteCount).sum();
-states.forEach(state -> removeDirtyShard(state.shardId()));
+    private void write(List<DirtyShard> shards) {
+        List<AppliedState> states = shards.stream().map(shard -> shard.state).toList();
+        long byteCount = shards.stream().mapToLong(shard -> shard.byteCount).sum();
+        states.forEach(state -> removeDirtyShard(state.shardId()));
         List<AppliedState.Delta> deltas =
                 states.stream().map(AppliedState::captureDelta).toList();
         writingBytes += byteCount;
@@ -178,7 +186,8 @@ states.forEach(state -> removeDirtyShard(state.shardId()));
                 unflushedStates.put(state.shardId(), state);
                 listener.onWritten(state);
             }
-            scheduleFlush(); writeIfFull();
+            scheduleFlush();
+            writeIfFull();
         });
     }
 

@@ -124,6 +124,7 @@ class BlockStoreTest {
             assertThatThrownBy(() -> {
                         store.recover();
                         for (long id : ids) {
+                            assertThat(store.findCachedBlock(id)).isIn(null, Longs.toByteArray(id));
                             store.findBlock(id);
                         }
                     })

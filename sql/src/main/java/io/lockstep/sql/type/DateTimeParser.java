@@ -1,7 +1,5 @@
 package io.lockstep.sql.type;
 
-import java.util.OptionalLong;
-
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.SqlException;
@@ -11,6 +9,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -54,9 +53,13 @@ final class DateTimeParser {
 
     /** Returns a value of {@code kind}: DATE, TIME, TIMESTAMP or TIMESTAMPTZ. */
     static long parse(String input, TypeKind kind, ZoneId sessionZone) {
-        OptionalLong isoValue = kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ ? IsoTimestampParser.tryParse(input, kind, sessionZone) : OptionalLong.empty();
-if (isoValue.isPresent()) { return isoValue.getAsLong(); }
-String text = input.strip().toLowerCase(Locale.ROOT);
+        OptionalLong isoValue = kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
+                ? IsoTimestampParser.tryParse(input, kind, sessionZone)
+                : OptionalLong.empty();
+        if (isoValue.isPresent()) {
+            return isoValue.getAsLong();
+        }
+        String text = input.strip().toLowerCase(Locale.ROOT);
         if (kind != TypeKind.TIME && (text.equals("infinity") || text.equals("-infinity") || text.equals("epoch"))) {
             long timestamp = text.equals("epoch")
                     ? DateTimes.fromUnixMicros(0)

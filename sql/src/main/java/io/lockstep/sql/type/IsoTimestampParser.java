@@ -1,11 +1,10 @@
 package io.lockstep.sql.type;
 
 import java.time.LocalDate;
-import java.util.OptionalLong;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-
-import java.time.YearMonth;
+import java.util.OptionalLong;
 
 /**
  * Parses {@code YYYY-MM-DD HH:MM:SS[.ffffff][Z|+HH[:MM]]}, which is what programs write, at a tenth of the cost of

@@ -1,16 +1,18 @@
 package io.lockstep.sql.type;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import java.time.ZoneId;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class IsoTimestampParserTest {
     private static final ZoneId SESSION_ZONE = ZoneId.of("America/New_York");
-    private static final List<String> SUFFIXES = List.of("", "Z", "+00", "-08", "+05:30", "-00:30", ".", ".5", ".000001-03", ".9999996", "+16");
+    private static final List<String> SUFFIXES =
+            List.of("", "Z", "+00", "-08", "+05:30", "-00:30", ".", ".5", ".000001-03", ".9999996", "+16");
 
     @Test
     void agreesWithGeneralParserOnWhatItAccepts() {
@@ -31,9 +33,17 @@ class IsoTimestampParserTest {
 
     /** Some fields are out of range, and some characters are wrong. */
     private static String drawText(Random random) {
-        var text = new StringBuilder(String.format(Locale.ROOT, "%04d-%02d-%02d%c%02d:%02d:%02d%s",
-                random.nextInt(2500), random.nextInt(14), random.nextInt(33), random.nextBoolean() ? ' ' : 'T',
-                random.nextInt(26), random.nextInt(62), random.nextInt(62), SUFFIXES.get(random.nextInt(SUFFIXES.size()))));
+        var text = new StringBuilder(String.format(
+                Locale.ROOT,
+                "%04d-%02d-%02d%c%02d:%02d:%02d%s",
+                random.nextInt(2500),
+                random.nextInt(14),
+                random.nextInt(33),
+                random.nextBoolean() ? ' ' : 'T',
+                random.nextInt(26),
+                random.nextInt(62),
+                random.nextInt(62),
+                SUFFIXES.get(random.nextInt(SUFFIXES.size()))));
         if (random.nextInt(4) == 0) {
             text.setCharAt(random.nextInt(text.length()), "09-+:. TZx".charAt(random.nextInt(10)));
         }

@@ -1,6 +1,7 @@
 package io.lockstep.storage.block;
 
-import com.google.common.primitives.Ints;
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteReader;
@@ -105,8 +106,18 @@ final class BlockFile {
      * @throws java.nio.channels.ClosedChannelException if the last reference has been released
      */
     byte @Nullable [] readBlock(long id) throws IOException {
-        int index = Arrays.binarySearch(idDistances, Ints.saturatedCast(id - firstId));
+        int index = findIndex(id);
         return index < 0 ? null : readRecord(id, getStartOffset(index), endOffsets[index]);
+    }
+
+    /** Returns null unless an intact block {@code id} can be read without blocking. */
+    byte @Nullable [] readCachedBlock(long id) {
+        int index = findIndex(id);
+        if (index < 0) {
+            return null;
+        }
+        byte[] record = new byte[endOffsets[index] - getStartOffset(index)];
+        return file.tryReadCached(getStartOffset(index), record) ? decodeRecord(id, record) : null;
     }
 
     void retain() {
@@ -117,6 +128,13 @@ final class BlockFile {
         if (referenceCount.decrementAndGet() == 0) {
             file.close();
         }
+    }
+
+    private int findIndex(long id) {
+        boolean hasConsecutiveIds = getLastId() - firstId == idDistances.length - 1;
+        return id > getLastId()
+                ? -1
+                : hasConsecutiveIds ? (int) (id - firstId) : Arrays.binarySearch(idDistances, (int) (id - firstId));
     }
 
     private int getStartOffset(int index) {
@@ -134,11 +152,17 @@ final class BlockFile {
     }
 
     private byte[] readRecord(long id, long startOffset, long endOffset) throws IOException {
-        ByteBuffer record = ByteBuffer.allocate(Math.toIntExact(endOffset - startOffset));
-        file.read(startOffset, record);
-        byte[] content = Arrays.copyOf(record.array(), record.capacity() - Integer.BYTES);
-        checkIntact(record.getInt(content.length) == computeChecksum(id, content), startOffset);
-        return content;
+        byte[] record = new byte[Math.toIntExact(endOffset - startOffset)];
+        file.read(startOffset, ByteBuffer.wrap(record));
+        byte[] content = decodeRecord(id, record);
+        checkIntact(content != null, startOffset);
+        return requireNonNull(content);
+    }
+
+    /** Returns null if the checksum is wrong. */
+    private static byte @Nullable [] decodeRecord(long id, byte[] record) {
+        byte[] content = Arrays.copyOf(record, record.length - Integer.BYTES);
+        return ByteBuffer.wrap(record).getInt(content.length) == computeChecksum(id, content) ? content : null;
     }
 
     private void checkIntact(boolean isIntact, long offset) throws IOException {

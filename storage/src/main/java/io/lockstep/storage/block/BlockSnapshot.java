@@ -41,6 +41,11 @@ public final class BlockSnapshot implements Closeable {
         return entry == null ? null : entry.getValue().readBlock(id);
     }
 
+    byte @Nullable [] findCachedBlock(long id) {
+        Map.Entry<Long, BlockFile> entry = filesByFirstId.floorEntry(id);
+        return entry == null ? null : entry.getValue().readCachedBlock(id);
+    }
+
     /** Returns the files in id order. Their id ranges are disjoint. */
     List<BlockFile> listFiles() {
         return List.copyOf(filesByFirstId.values());

@@ -74,6 +74,11 @@ public final class BlockStore {
         }
     }
 
+    /** Returns an intact block if the operating system's page cache has it, and otherwise null. Does not block. */
+    public byte @Nullable [] findCachedBlock(long id) {
+        return committed.findCachedBlock(id);
+    }
+
     public synchronized BlockSnapshot openSnapshot() {
         return new BlockSnapshot(committed.listFiles(), committed.getRootIds());
     }

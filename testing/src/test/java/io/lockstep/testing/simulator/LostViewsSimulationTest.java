@@ -1,16 +1,16 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.protocol.cluster.ClusterSettings;
-import java.time.Duration;
-import java.io.IOException;
-import io.lockstep.view.table.PartitionKey;
-import io.lockstep.view.durability.ReplicaStore;
-import io.lockstep.simulation.SimulatedNode;
-import io.lockstep.simulation.Simulation;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.simulation.SimulatedNode;
+import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.simulator.SqlClient.Response;
+import io.lockstep.view.durability.ReplicaStore;
+import io.lockstep.view.table.PartitionKey;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 /** Every node starts without view state that it can use, as after an upgrade that changes the format of views. */
 class LostViewsSimulationTest {
@@ -37,17 +37,20 @@ class LostViewsSimulationTest {
         cluster.nodeIds().forEach(cluster::startNode);
         simulation.runUntil(() -> cluster.isCaughtUp(0), Duration.ofMinutes(1));
 
-        Response response = cluster.executeAndWait(0, "SET lockstep.wait_timeout = '1ms'", "SELECT * FROM labels WHERE id = 7");
+        Response response =
+                cluster.executeAndWait(0, "SET lockstep.wait_timeout = '1ms'", "SELECT * FROM labels WHERE id = 7");
         assertThat(response.isSuccess()).as("%s", response).isTrue();
         assertThat(response.results().getLast()).containsExactly("7,seven");
         simulation.runFor(Duration.ofSeconds(5));
-assertThat(findStoredDataflowId(0)).isGreaterThan(oldDataflowId);
+        assertThat(findStoredDataflowId(0)).isGreaterThan(oldDataflowId);
         assertThat(simulation.node(0).stateStores().listNames()).doesNotContain("views-1");
         assertThat(simulation.node(0).disk().list("view-logs")).isEmpty();
     }
 
     private long findStoredDataflowId(int nodeId) throws IOException {
-        return ReplicaStore.listPartitions(simulation.node(nodeId).disk()).getLast().dataflowId();
+        return ReplicaStore.listPartitions(simulation.node(nodeId).disk())
+                .getLast()
+                .dataflowId();
     }
 
     private static void replaceViewsByObsoleteFormat(SimulatedNode node) throws IOException {
