@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The server side of one PostgreSQL protocol 3.0 connection: message dispatch, error recovery and backpressure.
- * Messages are handled one at a time, and none while the handler is suspended or the client is not reading.
+ * Messages are handled one at a time, in turns from a {@link DispatchQueue}, and none while the handler is suspended or
+ * the client is not reading.
  */
 public final class PgConnection implements ConnectionHandler {
     public static final int MAX_MESSAGE_BYTES = 32 << 20;
@@ -37,12 +38,16 @@ public final class PgConnection implements ConnectionHandler {
     private final MessageReader body = new MessageReader();
     private final BindMessage bindMessage = new BindMessage(body);
     private final EventLoop loop;
+    private final DispatchQueue queue;
     private @Nullable Cancellable timeout;
     private @Nullable StartupHandshake handshake;
     private @Nullable FrontendHandler handler;
     private @Nullable CopyInHandler copyHandler;
     private @Nullable Runnable drainListener;
     private int messageType;
+    private int remainingTurnMessages;
+    private boolean isQueued;
+    private boolean isOverloaded;
     private boolean isSkippingUntilSync;
     private boolean isSuspended;
     private boolean isCopyPaused;
@@ -50,17 +55,23 @@ public final class PgConnection implements ConnectionHandler {
     private boolean isReading = true;
     private boolean isClosed;
 
-    public PgConnection(Connection connection, EventLoop loop, BufferPool pool, Backend backend) {
+    public PgConnection(Connection connection, EventLoop loop, DispatchQueue queue, BufferPool pool, Backend backend) {
         this.connection = connection;
         this.input = new InputBuffer(pool);
         this.output = new OutputBuffer(connection, pool);
         this.loop = loop;
+        this.queue = queue;
         this.timeout = loop.schedule(TIMEOUT_NANOS, connection::close);
         this.handshake = new StartupHandshake(connection, input, output, backend);
     }
 
     public OutputBuffer output() {
         return output;
+    }
+
+    /** Returns whether the current message waited so long for its turn that new work should be refused. */
+    public boolean isOverloaded() {
+        return isOverloaded;
     }
 
     /** Stops dispatching messages until {@link #resume}. */
@@ -170,6 +181,14 @@ public final class PgConnection implements ConnectionHandler {
 
     @Override
     public void onClosed() {
+        if (isQueued) {
+            // A client may close its socket right after its last statement.
+            dispatchTurn(false);
+        }
+        release();
+    }
+
+    private void release() {
         isClosed = true;
         cancelTimeout();
         input.releaseReservation();
@@ -182,7 +201,7 @@ public final class PgConnection implements ConnectionHandler {
 
     private void close() {
         connection.close();
-        onClosed();
+        release();
     }
 
     private void flushNow() {
@@ -197,14 +216,44 @@ public final class PgConnection implements ConnectionHandler {
         }
     }
 
-    private boolean isBlocked() {
-        return (copyHandler == null ? isSuspended : isCopyPaused) || isClosed || !connection.isWritable();
+    private int dispatchTurn(boolean isLate) {
+        isQueued = false;
+        isOverloaded = isLate;
+        remainingTurnMessages = DispatchQueue.MAX_MESSAGES_PER_TURN;
+        try {
+            int messageCount = dispatchMessages();
+            onReadComplete();
+            return messageCount;
+        } catch (RuntimeException e) {
+            LOG.error("Closing a client connection", e);
+            close();
+            return 0;
+        } finally {
+            isOverloaded = false;
+        }
     }
 
-    private void dispatchMessages() {
+    /** Ends the turn unless the handler is suspended in it, and asks for the next if a message is waiting. */
+    private void finishTurn() {
+        if (!isBlocked() && handshake == null) {
+            isQueued = remainingTurnMessages == 0 && input.size() > 0;
+            remainingTurnMessages = 0;
+            if (isQueued) {
+                queue.add(this::dispatchTurn);
+            }
+        }
+    }
+
+    private boolean isBlocked() {
+        return (copyHandler == null ? isSuspended : isCopyPaused) || isQueued || isClosed || !connection.isWritable();
+    }
+
+    /** Returns the number of messages dispatched. */
+    private int dispatchMessages() {
+        int messageCount = 0;
         isDispatching = true;
         try {
-            while (!isBlocked() && dispatchNextMessage()) {
+            for (; !isBlocked() && dispatchNextMessage(); messageCount++) {
                 if (output.isFull()) {
                     flushNow();
                 }
@@ -217,16 +266,21 @@ public final class PgConnection implements ConnectionHandler {
         }
         body.clear();
         input.releaseIfEmpty();
+        finishTurn();
         boolean shouldRead = input.size() < MAX_READ_AHEAD_BYTES || !isBlocked();
         if (shouldRead != isReading && !isClosed) {
             isReading = shouldRead;
             connection.setReading(shouldRead);
         }
+        return messageCount;
     }
 
     private boolean dispatchNextMessage() {
         if (handshake != null) {
             return continueHandshake(handshake);
+        }
+        if (remainingTurnMessages == 0) {
+            return false;
         }
         int type = input.readMessage(true, MAX_MESSAGE_BYTES, body);
         if (type == InputBuffer.INCOMPLETE) {
@@ -236,6 +290,7 @@ public final class PgConnection implements ConnectionHandler {
             return false;
         }
         cancelTimeout();
+        remainingTurnMessages--;
         if (type == 'X') {
             flushNow();
             close();

@@ -1,5 +1,8 @@
 package io.lockstep.pgwire;
 
+import java.util.Collections;
+import java.time.Duration;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +35,9 @@ class PgConnectionTest implements Backend {
             SYNC);
 
     private final Random random = new Random(1);
-    private final EventLoop loop = new Simulation(1).node(0).start().loop(0);
+    private final Simulation simulation = new Simulation(1);
+    private final EventLoop loop = simulation.node(0).start().loop(0);
+    private final DispatchQueue queue = new DispatchQueue(loop);
     private final Semaphore largeMessageBytes = new Semaphore(1 << 20);
     private ScramVerifier verifier;
     private FakeConnection socket;
@@ -59,6 +64,30 @@ class PgConnectionTest implements Backend {
     }
 
     @Test
+    void longPipelineYieldsToOtherConnections() {
+        logIn();
+        PgConnection pipelinedServer = server;
+        FakeConnection pipelinedSocket = socket;
+        logIn();
+
+        pipelinedServer.onData(Unpooled.wrappedBuffer(Collections.nCopies(1000, SYNC).toArray(byte[][]::new)));
+        deliver(SYNC);
+        simulation.runUntil(() -> socket.writeCount == 1, Duration.ofSeconds(1));
+
+        assertThat(pipelinedSocket.takeReplies()).hasSize(DispatchQueue.MAX_MESSAGES_PER_TURN);
+        runLoop();
+        assertThat(pipelinedSocket.takeReplies()).hasSize(1000 - DispatchQueue.MAX_MESSAGES_PER_TURN);
+    }
+
+    @Test
+    void requestBeforeDisconnectIsDispatched() {
+        logIn();
+        deliver(REQUEST);
+        server.onClosed();
+        assertThat(socket.takeReplyTypes()).isEqualTo("12nC3Z");
+    }
+
+    @Test
     void errorDiscardsMessagesUntilSync() {
         logIn();
         send(encodeMessage('E', "failing", 0), REQUEST, REQUEST);
@@ -79,6 +108,7 @@ class PgConnectionTest implements Backend {
 
         socket.writable = true;
         server.onWritable();
+        runLoop();
 
         assertThat(socket.takeReplyTypes()).isEqualTo("12nC3Z".repeat(requestCount));
         assertThat(socket.reading).isTrue();
@@ -228,7 +258,7 @@ class PgConnectionTest implements Backend {
 
     private void connect() {
         socket = new FakeConnection();
-        server = new PgConnection(socket, loop, new BufferPool(largeMessageBytes), this);
+        server = new PgConnection(socket, loop, queue, new BufferPool(largeMessageBytes), this);
     }
 
     private void logIn() {
@@ -239,6 +269,15 @@ class PgConnectionTest implements Backend {
     }
 
     private void send(byte[]... messages) {
+        deliver(messages);
+        runLoop();
+    }
+
+    private void runLoop() {
+        simulation.runFor(Duration.ofMillis(100));
+    }
+
+    private void deliver(byte[]... messages) {
         server.onData(Unpooled.wrappedBuffer(Bytes.concat(messages)));
         server.onReadComplete();
     }

@@ -25,6 +25,11 @@ public interface EventLoop extends Executor {
     /** Runs {@code task} once after the events of the current iteration, to flush what they batched. */
     void executeAfterEvents(Runnable task);
 
+    /** Runs {@code task} after the other work of the current iteration, and after its messages have been sent. */
+    default void executeAtLowPriority(Runnable task) {
+        execute(task);
+    }
+
     Cancellable schedule(long delayNanos, Runnable task);
 
     /**

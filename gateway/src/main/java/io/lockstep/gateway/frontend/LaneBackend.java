@@ -1,5 +1,7 @@
 package io.lockstep.gateway.frontend;
 
+import io.lockstep.pgwire.DispatchQueue;
+
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.lane.Lane;
@@ -26,16 +28,18 @@ public final class LaneBackend implements Backend {
     private final Lane lane;
     private final ClientRegistry clients;
     private final BufferPool buffers;
+    private final DispatchQueue queue;
     private final StatementCache statements = new StatementCache();
 
     public LaneBackend(Lane lane, ClientRegistry clients, BufferPool buffers) {
         this.lane = lane;
         this.clients = clients;
         this.buffers = buffers;
+        this.queue = new DispatchQueue(lane.loop());
     }
 
     public ConnectionHandler accept(Connection connection) {
-        return new PgConnection(connection, lane.loop(), buffers, this);
+        return new PgConnection(connection, lane.loop(), queue, buffers, this);
     }
 
     @Override

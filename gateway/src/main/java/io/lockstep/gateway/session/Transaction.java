@@ -59,6 +59,10 @@ public final class Transaction {
         return isFailed;
     }
 
+    public boolean hasAccessedRows() {
+        return hasReadWithoutLock || writes != null || schemaChanges != null;
+    }
+
     public boolean isReadOnly() {
         return isReadOnly == null ? session.settings().isReadOnlyByDefault() : isReadOnly;
     }
@@ -128,7 +132,7 @@ public final class Transaction {
     public void setModes(TransactionModes modes) {
         boolean isChange = (modes.isolation() != null && modes.isolation() != getIsolation())
                 || (modes.isReadOnly() != null && modes.isReadOnly() != isReadOnly());
-        if (isChange && (hasReadWithoutLock || writes != null || schemaChanges != null)) {
+        if (isChange && hasAccessedRows()) {
             throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "transaction modes must be set before any query");
         }
         isolation = modes.isolation() == null ? getIsolation() : modes.isolation();

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Executes the portals of one session and writes their results. */
 public final class StatementExecutor {
 
+    private static final SqlException OVERLOADED =
+            new SqlException(SqlState.INSUFFICIENT_RESOURCES, "the node is overloaded: too many statements are queued");
+
     private final Session session;
     private final Transaction transaction;
     private final StatementRegistry registry;
@@ -53,6 +56,12 @@ public final class StatementExecutor {
         portal.statement().checkTransactionState(transaction);
         if (portal.hasStarted()) {
             return flushWrites().thenCompose(_ -> sendRows(portal, rowLimit));
+        }
+        // Never BEGIN or SET: statements that are pipelined behind those would run with the wrong meaning.
+        if (session.connection().isOverloaded()
+                && !transaction.hasAccessedRows()
+                && portal.statement().compiled().accessesRows()) {
+            throw OVERLOADED;
         }
         portal.markStarted();
         firstCutExpiryNanos = null;

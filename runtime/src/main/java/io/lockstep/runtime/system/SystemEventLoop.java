@@ -1,5 +1,6 @@
 package io.lockstep.runtime.system;
 
+
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,8 +19,14 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** An event loop on its own thread. An iteration handles IO and timers, then queued tasks, then the flushes. */
+/**
+ * An event loop on its own thread. An iteration handles IO and timers, then queued tasks, then low-priority tasks, and
+ * flushes after each kind of task.
+ */
 final class SystemEventLoop implements EventLoop {
+    /** Lets a message pass through the roles of one loop without waiting for low-priority tasks at each. */
+    private static final int ROUNDS_BEFORE_LOW_PRIORITY = 3;
+
     private final Thread thread;
     private final ManualIoEventLoop io;
     private final Executor blockingExecutor;
@@ -27,6 +34,7 @@ final class SystemEventLoop implements EventLoop {
     private final Consumer<Throwable> onFatalError;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> localTasks = new ArrayDeque<>();
+    private final Queue<Runnable> lowPriorityTasks = new ArrayDeque<>();
     private final Queue<Runnable> afterEventTasks = new ArrayDeque<>();
     private final Queue<Runnable> socketFlushes = new ArrayDeque<>();
 
@@ -84,6 +92,11 @@ final class SystemEventLoop implements EventLoop {
         afterEventTasks.add(task);
     }
 
+    @Override
+    public void executeAtLowPriority(Runnable task) {
+        lowPriorityTasks.add(task);
+    }
+
     /** Runs {@code flush} last in this iteration, so that one socket write carries the output of every role. */
     void scheduleSocketFlush(Runnable flush) {
         socketFlushes.add(flush);
@@ -129,18 +142,25 @@ final class SystemEventLoop implements EventLoop {
 
     private void run() {
         while (!io.isTerminated()) {
-            // Only the tasks queued so far, so that a task which requeues itself cannot starve IO.
-            for (int remaining = localTasks.size(); remaining > 0; remaining--) {
-                runGuarded(localTasks.remove());
+            for (int round = 0; round < (lowPriorityTasks.isEmpty() ? 1 : ROUNDS_BEFORE_LOW_PRIORITY); round++) {
+                runAndFlush(localTasks);
             }
-            drain(afterEventTasks);
-            drain(socketFlushes);
-            if (localTasks.isEmpty()) {
+            runAndFlush(lowPriorityTasks);
+            if (localTasks.isEmpty() && lowPriorityTasks.isEmpty()) {
                 io.run(0);
             } else {
                 io.runNow();
             }
         }
+    }
+
+    private void runAndFlush(Queue<Runnable> tasks) {
+        // Only the tasks queued so far, so that a task which requeues itself cannot starve IO.
+        for (int remaining = tasks.size(); remaining > 0; remaining--) {
+            runGuarded(tasks.remove());
+        }
+        drain(afterEventTasks);
+        drain(socketFlushes);
     }
 
     private void drain(Queue<Runnable> tasks) {

@@ -1,5 +1,7 @@
 package io.lockstep.testing.session;
 
+import java.io.Closeable;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 
 /** A protocol-level client that renders replies as text, without the parts in which servers may differ. */
-final class WireClient implements AutoCloseable {
+final class WireClient implements Closeable {
     private static final int READ_TIMEOUT_MILLIS = 30_000;
 
     private final Socket socket;

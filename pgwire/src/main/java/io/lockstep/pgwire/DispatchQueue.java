@@ -1,0 +1,65 @@
+package io.lockstep.pgwire;
+
+import java.util.ArrayDeque;
+import io.lockstep.runtime.EventLoop;
+import java.util.Queue;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+/**
+ * The connections of one event loop that have input to dispatch. They take bounded turns, in time slices between which
+ * the loop does its other work, so that neither a long pipeline nor many clients delay replication and view
+ * maintenance. The wait for a turn also measures overload. journal/overload.md has the measurements.
+ */
+public final class DispatchQueue {
+    static final int MAX_MESSAGES_PER_TURN = 256;
+
+    static final long OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+    /** About 4,000 statements. A delay behind fewer comes from a pause or from cold code, not from excess load. */
+    static final int OVERLOAD_MESSAGE_COUNT = 12_000;
+
+    private static final long SLICE_NANOS = MICROSECONDS.toNanos(150);
+
+    /** A connection with input. */
+    interface Source {
+        /** Dispatches up to {@link #MAX_MESSAGES_PER_TURN} messages, and returns their count. */
+        int dispatchTurn(boolean isOverloaded);
+    }
+
+    private record Entry(Source source, long enqueuedNanos, long earlierMessageCount) {}
+
+    private final EventLoop loop;
+    private final Queue<Entry> entries = new ArrayDeque<>();
+    private long messageCount;
+    private boolean isScheduled;
+
+    public DispatchQueue(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    void add(Source source) {
+        entries.add(new Entry(source, loop.nowNanos(), messageCount));
+        scheduleSlice();
+    }
+
+    private void scheduleSlice() {
+        if (!isScheduled && !entries.isEmpty()) {
+            isScheduled = true;
+            loop.executeAtLowPriority(this::runSlice);
+        }
+    }
+
+    private void runSlice() {
+        long startNanos = loop.nowNanos();
+        long now = startNanos;
+        for (int remaining = entries.size(); remaining > 0 && now - startNanos < SLICE_NANOS; remaining--) {
+            Entry entry = entries.remove();
+            messageCount += entry.source.dispatchTurn(now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
+                    && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT);
+            now = loop.nowNanos();
+        }
+        isScheduled = false;
+        scheduleSlice();
+    }
+}

@@ -1,0 +1,35 @@
+package io.lockstep.pgwire;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.List;
+import io.lockstep.simulation.SimulatedLoop;
+import io.lockstep.simulation.Simulation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DispatchQueueTest {
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedLoop loop = (SimulatedLoop) simulation.node(0).start().loop(0);
+    private final DispatchQueue queue = new DispatchQueue(loop);
+
+    @ParameterizedTest
+    @CsvSource({"100, 1000, 53", "100, 0, 0", "10, 1000, 0"})
+    void overloadNeedsBothDelayAndQueuedWork(int connectionCount, int delayMillis, int expectedOverloadedCount) {
+        List<Boolean> turns = new ArrayList<>();
+        loop.pause();
+        for (int i = 0; i < connectionCount; i++) {
+            queue.add(isOverloaded -> {
+                turns.add(isOverloaded);
+                return DispatchQueue.MAX_MESSAGES_PER_TURN;
+            });
+        }
+        simulation.runFor(Duration.ofMillis(delayMillis));
+        loop.resume();
+        simulation.runUntil(() -> turns.size() == connectionCount, Duration.ofSeconds(1));
+
+        assertThat(turns).isSorted().filteredOn(isOverloaded -> isOverloaded).hasSize(expectedOverloadedCount);
+    }
+}
