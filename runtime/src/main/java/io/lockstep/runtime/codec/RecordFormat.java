@@ -1,5 +1,7 @@
 package io.lockstep.runtime.codec;
 
+import java.util.stream.Stream;
+
 import com.google.common.base.Defaults;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
@@ -13,42 +15,25 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The format of a record: its component count plus one (zero for null), then its components. */
+/**
+ * The format of a record: its component count plus one (zero for null), then its components. Each direction is one
+ * composed method handle, which the JIT compiles like hand-written code because its parts are constants.
+ */
 final class RecordFormat implements Format {
+    private static final MethodType WRITER_TYPE = MethodType.methodType(void.class, ByteWriter.class, Object.class);
+    private static final MethodType READER_TYPE = MethodType.methodType(Object.class, ByteReader.class);
+
     private final Class<?> type;
-    private final MethodHandle[] accessors;
-    private final MethodHandle constructor;
-    private final Object[] defaults;
-    /** Lazy, because a record may contain its own type. */
-    private final Supplier<Format[]> componentFormats;
+    private final RecordComponent[] components;
+
+    // Composed on first use, because a record may contain its own type. Handles are immutable, so races are harmless.
+    private final @Nullable MethodHandle[] readersByComponentCount;
+    private @Nullable MethodHandle writer;
 
     RecordFormat(Class<?> type) {
         this.type = type;
-        List<RecordComponent> components = List.of(type.getRecordComponents());
-        Class<?>[] componentTypes =
-                components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new);
-        defaults = new Object[componentTypes.length];
-        accessors = new MethodHandle[componentTypes.length];
-        componentFormats = Suppliers.memoize(() -> components.stream()
-                .map(component -> Formats.forType(component.getGenericType()))
-                .toArray(Format[]::new));
-        try {
-            for (int i = 0; i < accessors.length; i++) {
-                Method accessor = components.get(i).getAccessor();
-                accessor.setAccessible(true);
-                accessors[i] = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
-                defaults[i] = Defaults.defaultValue(componentTypes[i]);
-            }
-            Constructor<?> canonical = type.getDeclaredConstructor(componentTypes);
-            canonical.setAccessible(true);
-            constructor = MethodHandles.lookup()
-                    .unreflectConstructor(canonical)
-                    .asFixedArity()
-                    .asType(MethodType.genericMethodType(accessors.length))
-                    .asSpreader(Object[].class, accessors.length);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalArgumentException("cannot access record " + type.getName(), e);
-        }
+        this.components = type.getRecordComponents();
+        this.readersByComponentCount = new MethodHandle[components.length + 1];
     }
 
     @Override
@@ -57,12 +42,9 @@ final class RecordFormat implements Format {
             output.writeVarInt(0);
             return;
         }
-        Format[] formats = componentFormats.get();
-        output.writeVarInt(formats.length + 1);
+        output.writeVarInt(components.length + 1);
         try {
-            for (int i = 0; i < formats.length; i++) {
-                formats[i].write(output, accessors[i].invokeExact(value));
-            }
+            getWriter().invokeExact(output, value);
         } catch (Throwable e) {
             Throwables.throwIfUnchecked(e);
             throw new CodecException("cannot encode " + type.getName(), e);
@@ -75,19 +57,55 @@ final class RecordFormat implements Format {
         if (count < 0) {
             return null;
         }
-        Format[] formats = componentFormats.get();
-        if (count > formats.length) {
-            throw new CodecException(type.getName() + " has " + formats.length + " components, but the input has "
+        if (count > components.length) {
+            throw new CodecException(type.getName() + " has " + components.length + " components, but the input has "
                     + count + ": a newer version wrote it");
         }
-        Object[] arguments = defaults.clone();
-        for (int i = 0; i < count; i++) {
-            arguments[i] = formats[i].read(input);
-        }
         try {
-            return constructor.invokeExact(arguments);
+            return getReader(count).invokeExact(input);
+        } catch (CodecException | Error e) {
+            throw e;
         } catch (Throwable e) {
             throw new CodecException("invalid " + type.getName(), e);
         }
+    }
+
+    private MethodHandle getWriter() throws ReflectiveOperationException {
+        MethodHandle handle = writer;
+        if (handle == null) {
+            handle = MethodHandles.empty(WRITER_TYPE);
+            for (RecordComponent component : List.of(components).reversed()) {
+                Method accessor = component.getAccessor();
+                accessor.setAccessible(true);
+                MethodHandle getter = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+                handle = MethodHandles.foldArguments(handle, MethodHandles.filterArguments(bindFormat(component, "write", WRITER_TYPE), 1, getter));
+            }
+            writer = handle;
+        }
+        return handle;
+    }
+
+    /** Returns a reader of the first {@code count} components. Later ones, which the writer lacked, get defaults. */
+    private MethodHandle getReader(int count) throws ReflectiveOperationException {
+        MethodHandle handle = readersByComponentCount[count];
+        if (handle == null) {
+            Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+            Constructor<?> canonical = type.getDeclaredConstructor(types);
+            canonical.setAccessible(true);
+            handle = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity().asType(MethodType.genericMethodType(types.length));
+            handle = MethodHandles.insertArguments(handle, count, Stream.of(types).skip(count).map(Defaults::defaultValue).toArray());
+            MethodHandle[] readers = new MethodHandle[count];
+            for (int i = 0; i < count; i++) {
+                readers[i] = bindFormat(components[i], "read", READER_TYPE);
+            }
+            // The filters run from left to right, all on the same input.
+            handle = MethodHandles.permuteArguments(MethodHandles.filterArguments(handle, 0, readers), READER_TYPE, new int[count]);
+            readersByComponentCount[count] = handle;
+        }
+        return handle;
+    }
+
+    private static MethodHandle bindFormat(RecordComponent component, String methodName, MethodType methodType) throws ReflectiveOperationException {
+        return MethodHandles.lookup().findVirtual(Format.class, methodName, methodType).bindTo(Formats.forType(component.getGenericType()));
     }
 }
