@@ -1,10 +1,11 @@
 package io.lockstep.pgwire;
 
-import java.util.ArrayDeque;
-import io.lockstep.runtime.EventLoop;
-import java.util.Queue;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lockstep.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * The connections of one event loop that have input to dispatch. They take bounded turns, in time slices between which

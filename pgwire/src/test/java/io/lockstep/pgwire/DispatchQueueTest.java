@@ -1,18 +1,18 @@
 package io.lockstep.pgwire;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.List;
-import io.lockstep.simulation.SimulatedLoop;
-import io.lockstep.simulation.Simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.simulation.SimulatedLoop;
+import io.lockstep.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DispatchQueueTest {
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedLoop loop = (SimulatedLoop) simulation.node(0).start().loop(0);
+    private final SimulatedLoop loop = simulation.node(0).start().loop(0);
     private final DispatchQueue queue = new DispatchQueue(loop);
 
     @ParameterizedTest

@@ -1,8 +1,5 @@
 package io.lockstep.pgwire;
 
-import java.util.Collections;
-import java.time.Duration;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +10,9 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlState;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -70,7 +69,8 @@ class PgConnectionTest implements Backend {
         FakeConnection pipelinedSocket = socket;
         logIn();
 
-        pipelinedServer.onData(Unpooled.wrappedBuffer(Collections.nCopies(1000, SYNC).toArray(byte[][]::new)));
+        pipelinedServer.onData(
+                Unpooled.wrappedBuffer(Collections.nCopies(1000, SYNC).toArray(byte[][]::new)));
         deliver(SYNC);
         simulation.runUntil(() -> socket.writeCount == 1, Duration.ofSeconds(1));
 

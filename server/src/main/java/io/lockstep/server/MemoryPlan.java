@@ -36,10 +36,12 @@ public record MemoryPlan(long processBytes) {
 
     public List<String> toJvmOptions() {
         List<String> options = new ArrayList<>(
-                usesZgc()
-                        ? List.of("-XX:+UseZGC", "-XX:-ZUncommit")
-                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xms" + (heapBytes() >> 20) + "m"));
-        Collections.addAll(options, "-Xmx" + (heapBytes() >> 20) + "m", "-XX:+ExitOnOutOfMemoryError");
+                usesZgc() ? List.of("-XX:+UseZGC") : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+        Collections.addAll(
+                options,
+                "-Xms" + (heapBytes() >> 20) + "m",
+                "-Xmx" + (heapBytes() >> 20) + "m",
+                "-XX:+ExitOnOutOfMemoryError");
         return options;
     }
 

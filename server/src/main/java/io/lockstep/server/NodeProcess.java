@@ -6,6 +6,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.system.ClientEncryption;
+import io.lockstep.runtime.system.HeapPages;
 import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
 import io.lockstep.runtime.system.ThreadScheduling;
@@ -47,6 +48,7 @@ public final class NodeProcess {
         Path directory = config.dataDirectory().toAbsolutePath();
         try (var _ = new DataDirectory(directory, config.peers().nodeId())) {
             Thread.ofPlatform().name("sql-warm-up").daemon().start(Analyzer::warmUp);
+            Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::populate);
             PrometheusMeterRegistry metrics = createMetrics(directory);
             SystemRuntime runtime =
                     new SystemRuntime(config.peers(), config.loopCount(), new SystemDisk(directory), metrics);

@@ -1,7 +1,5 @@
 package io.lockstep.gateway.frontend;
 
-import io.lockstep.pgwire.DispatchQueue;
-
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.lane.Lane;
@@ -10,6 +8,7 @@ import io.lockstep.gateway.statement.StatementCache;
 import io.lockstep.pgwire.Backend;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.BufferPool;
+import io.lockstep.pgwire.DispatchQueue;
 import io.lockstep.pgwire.FrontendHandler;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.pgwire.ScramVerifier;

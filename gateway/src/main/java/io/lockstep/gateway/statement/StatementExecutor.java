@@ -13,6 +13,7 @@ import io.lockstep.gateway.write.WriteOutcome;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Executes the portals of one session and writes their results. */
 public final class StatementExecutor {
 
-    private static final SqlException OVERLOADED =
-            new SqlException(SqlState.INSUFFICIENT_RESOURCES, "the node is overloaded: too many statements are queued");
+    private static final SqlError OVERLOADED =
+            new SqlError(SqlState.INSUFFICIENT_RESOURCES, "the node is overloaded: too many statements are queued");
 
     private final Session session;
     private final Transaction transaction;
@@ -61,7 +62,7 @@ public final class StatementExecutor {
         if (session.connection().isOverloaded()
                 && !transaction.hasAccessedRows()
                 && portal.statement().compiled().accessesRows()) {
-            throw OVERLOADED;
+            throw new SqlException(OVERLOADED);
         }
         portal.markStarted();
         firstCutExpiryNanos = null;

@@ -23,7 +23,8 @@ interface Format {
 
     // These are records because the JIT treats the fields of a constant record as constants.
 
-    record Required<T>(Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) implements Format {
+    record Required<T>(Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader)
+            implements Format {
         @Override
         public void write(ByteWriter output, @Nullable Object value) {
             writer.accept(output, type.cast(value));

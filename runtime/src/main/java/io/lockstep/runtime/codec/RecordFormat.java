@@ -1,9 +1,6 @@
 package io.lockstep.runtime.codec;
 
-import java.util.stream.Stream;
-
 import com.google.common.base.Defaults;
-import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -12,7 +9,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +74,10 @@ final class RecordFormat implements Format {
             for (RecordComponent component : List.of(components).reversed()) {
                 Method accessor = component.getAccessor();
                 accessor.setAccessible(true);
-                MethodHandle getter = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
-                handle = MethodHandles.foldArguments(handle, MethodHandles.filterArguments(bindFormat(component, "write", WRITER_TYPE), 1, getter));
+                MethodHandle getter =
+                        MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+                handle = MethodHandles.foldArguments(
+                        handle, MethodHandles.filterArguments(bindFormat(component, "write", WRITER_TYPE), 1, getter));
             }
             writer = handle;
         }
@@ -89,23 +88,34 @@ final class RecordFormat implements Format {
     private MethodHandle getReader(int count) throws ReflectiveOperationException {
         MethodHandle handle = readersByComponentCount[count];
         if (handle == null) {
-            Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+            Class<?>[] types =
+                    Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
             Constructor<?> canonical = type.getDeclaredConstructor(types);
             canonical.setAccessible(true);
-            handle = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity().asType(MethodType.genericMethodType(types.length));
-            handle = MethodHandles.insertArguments(handle, count, Stream.of(types).skip(count).map(Defaults::defaultValue).toArray());
+            handle = MethodHandles.lookup()
+                    .unreflectConstructor(canonical)
+                    .asFixedArity()
+                    .asType(MethodType.genericMethodType(types.length));
+            handle = MethodHandles.insertArguments(
+                    handle,
+                    count,
+                    Stream.of(types).skip(count).map(Defaults::defaultValue).toArray());
             MethodHandle[] readers = new MethodHandle[count];
             for (int i = 0; i < count; i++) {
                 readers[i] = bindFormat(components[i], "read", READER_TYPE);
             }
             // The filters run from left to right, all on the same input.
-            handle = MethodHandles.permuteArguments(MethodHandles.filterArguments(handle, 0, readers), READER_TYPE, new int[count]);
+            handle = MethodHandles.permuteArguments(
+                    MethodHandles.filterArguments(handle, 0, readers), READER_TYPE, new int[count]);
             readersByComponentCount[count] = handle;
         }
         return handle;
     }
 
-    private static MethodHandle bindFormat(RecordComponent component, String methodName, MethodType methodType) throws ReflectiveOperationException {
-        return MethodHandles.lookup().findVirtual(Format.class, methodName, methodType).bindTo(Formats.forType(component.getGenericType()));
+    private static MethodHandle bindFormat(RecordComponent component, String methodName, MethodType methodType)
+            throws ReflectiveOperationException {
+        return MethodHandles.lookup()
+                .findVirtual(Format.class, methodName, methodType)
+                .bindTo(Formats.forType(component.getGenericType()));
     }
 }

@@ -1,6 +1,5 @@
 package io.lockstep.runtime.system;
 
-
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 

@@ -5,9 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +29,6 @@ public final class ThreadScheduling {
     /** A thread with a shorter slice preempts others when it wakes up; 0 is the default slice. */
     private record Policy(String namePrefix, int niceness, long sliceMicros) {}
 
-    private record SystemCalls(long setAttributes, long setAffinity) {}
-
     // Niceness 5 gets a quarter of a contended core and 10 a tenth, so nothing starves.
     private static final List<Policy> POLICIES = List.of(
             new Policy("blocking-", 0, 100),
@@ -39,46 +36,49 @@ public final class ThreadScheduling {
             new Policy("ZWorker", 5, 0),
             new Policy("background-", 5, 0),
             new Policy("rocksdb:", 10, 0));
-    private static final Map<String, SystemCalls> SYSTEM_CALLS =
-            Map.of("Linux amd64", new SystemCalls(314, 203), "Linux aarch64", new SystemCalls(274, 122));
+    /** The number of sched_setattr, which older C libraries do not wrap, by architecture. */
+    private static final Map<String, Long> SET_ATTRIBUTES_CALLS = Map.of("amd64", 314L, "aarch64", 274L);
 
     private ThreadScheduling() {}
 
-    /** Configures the threads that exist now, and binds loop {@code i} to {@code loopCpus.get(i)} if there is one. */
+    /** Configures the existing threads. Given CPUs, it binds loop {@code i} to element {@code i}, and other threads to all. */
     public static void configureThreads(List<Integer> loopCpus) {
-        SystemCalls calls = SYSTEM_CALLS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+        Long callNumber = SET_ATTRIBUTES_CALLS.get(System.getProperty("os.arch"));
         String[] threadIds = new File("/proc/self/task").list();
-        if (calls != null && threadIds != null) {
+        if (CLibrary.IS_LINUX && callNumber != null && threadIds != null) {
             for (String threadId : threadIds) {
-                configureThread(calls, Long.parseLong(threadId), loopCpus);
+                configureThread(callNumber, Long.parseLong(threadId), loopCpus);
             }
         }
     }
 
-    private static void configureThread(SystemCalls calls, long threadId, List<Integer> loopCpus) {
+    private static void configureThread(long callNumber, long threadId, List<Integer> loopCpus) {
         try (Arena arena = Arena.ofConfined()) {
             String name = Files.readString(Path.of("/proc/self/task/" + threadId + "/comm"))
                     .strip();
             for (Policy policy : POLICIES) {
                 if (name.startsWith(policy.namePrefix())) {
-                    invokeSystemCall(
-                            calls.setAttributes(),
+                    CLibrary.callFunction(
+                            "syscall",
+                            callNumber,
                             threadId,
                             encodeAttributes(arena, policy).address(),
                             0);
                 }
             }
+            BitSet cpus = new BitSet();
             for (int index = 0; index < loopCpus.size(); index++) {
-                if (name.equals(LOOP_NAME_PREFIX + index)) {
-                    BitSet cpus = new BitSet();
+                if (name.equals(LOOP_NAME_PREFIX + index) || !name.startsWith(LOOP_NAME_PREFIX)) {
                     cpus.set(loopCpus.get(index));
-                    MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
-                    if (invokeSystemCall(calls.setAffinity(), threadId, mask.byteSize(), mask.address()) != 0) {
-                        LOG.warn("Cannot bind {} to CPU {}", name, loopCpus.get(index));
-                    }
                 }
             }
-        } catch (Throwable e) {
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
+            if (!cpus.isEmpty()
+                    && (int) CLibrary.callFunction("sched_setaffinity", threadId, mask.byteSize(), mask.address())
+                            != 0) {
+                LOG.warn("Cannot bind {} to CPUs {}", name, cpus);
+            }
+        } catch (IOException e) {
             LOG.debug("Thread {} keeps its scheduling policy", threadId, e);
         }
     }
@@ -90,15 +90,5 @@ public final class ThreadScheduling {
         attributes.set(JAVA_INT, 16, policy.niceness());
         attributes.set(JAVA_LONG, 24, MICROSECONDS.toNanos(policy.sliceMicros()));
         return attributes;
-    }
-
-    @SuppressWarnings("restricted")
-    private static long invokeSystemCall(long number, long first, long second, long third) throws Throwable {
-        Linker linker = Linker.nativeLinker();
-        return (long) linker.downcallHandle(
-                        linker.defaultLookup().findOrThrow("syscall"),
-                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                        Linker.Option.firstVariadicArg(1))
-                .invokeExact(number, first, second, third);
     }
 }

@@ -1,13 +1,13 @@
 package io.lockstep.testing.session;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.lockstep.testing.process.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import io.lockstep.testing.process.TestCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class OverloadIT {
     private static final int CLIENT_COUNT = 300;
@@ -52,7 +52,8 @@ class OverloadIT {
                 }
                 assertThat(client.readUntilReady()).containsExactly("BEGIN", "ReadyForQuery T");
                 boolean isRefused = client.readUntilReady().contains(REFUSAL);
-                assertThat(client.readUntilReady()).containsExactly(isRefused ? "ROLLBACK" : "COMMIT", "ReadyForQuery I");
+                assertThat(client.readUntilReady())
+                        .containsExactly(isRefused ? "ROLLBACK" : "COMMIT", "ReadyForQuery I");
                 committedCount += isRefused ? 0 : 1;
             }
             assertThat(refusedReadCount).isStrictlyBetween(0, CLIENT_COUNT * READS_PER_CLIENT);
