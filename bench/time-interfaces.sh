@@ -4,6 +4,8 @@
 # Prints the name, operations per second, and the servers' CPU microseconds per operation.
 set -euo pipefail
 url=$(<"$1") customer_count=$2 server_pids=$3 name_regex=${4:-.}
+: "${url:?$1 holds no URL}"
+root=$(dirname "$(dirname "$(readlink -f "$0")")")
 if [[ $url =~ ^([a-z]+://[^:@]+):([^@]+)(@.*)$ ]]; then
   export PGPASSWORD=${BASH_REMATCH[2]}
   url=${BASH_REMATCH[1]}${BASH_REMATCH[3]}
@@ -39,8 +41,25 @@ run_script() {
 }
 
 count_output_rows() { run_sql -c "$1" | tee "$work_directory/rows" | wc -l; }
-copy_rows_in() { run_sql -c 'COPY timing_orders FROM STDIN' <"$work_directory/rows" && wc -l <"$work_directory/rows"; }
+copy_rows_in() {
+  head -n "$1" "$work_directory/rows" | run_sql -c 'COPY timing_orders FROM STDIN' && echo $(($1 < order_count ? $1 : order_count))
+}
 
+# repeat_scan ROW_COUNT QUERY: prints the number of rows that three executions read.
+repeat_scan() { run_sql -c "$2" -c "$2" -c "$2" >/dev/null && echo $((3 * $1)); }
+
+# PostgreSQL does not maintain materialized views, so its exact form of the examples has plain views.
+load_examples() {
+  if [[ $(run_sql -c 'SELECT version()') == *Lockstep* ]]; then
+    cat "$root"/examples/*/schema.sql "$root/bench/example-data.sql"
+  else
+    sed 's/MATERIALIZED //; /^CREATE INDEX/d' "$root"/examples/*/schema.sql "$root/bench/example-data.sql"
+    echo 'CREATE INDEX ON issues (project_id, priority, number DESC) WHERE is_open; VACUUM ANALYZE;'
+  fi | run_sql
+}
+
+[[ $(run_sql -c "SELECT count(*) FROM pg_class WHERE relname = 'postings'") == 1 ]] || load_examples
+order_count=$(run_sql -c 'SELECT sum(order_count) FROM customers')
 run_sql -c 'DROP TABLE IF EXISTS timing_events, timing_orders' \
   -c 'CREATE TABLE timing_events (id bigint, n bigint, PRIMARY KEY (id, n))' \
   -c 'CREATE TABLE timing_orders (customer_id bigint, order_id bigint, product_id bigint, seller_id bigint,
@@ -58,12 +77,27 @@ measure page-read-only-block run_script 8 prepared "BEGIN READ ONLY;\n$page\nCOM
 PGOPTIONS='-c lockstep.read_consistency=latest' measure page-latest run_script 8 prepared "$page"
 measure page-offset-2000 run_script 8 prepared \
   'SELECT * FROM seller_dashboard WHERE seller_id = 1 ORDER BY order_id DESC LIMIT 20 OFFSET 2000;'
+measure page-keyset run_script 8 prepared \
+  'SELECT * FROM seller_dashboard WHERE seller_id = 1 AND order_id < :id * 50 ORDER BY order_id DESC LIMIT 20;'
+measure page-other-order run_script 8 prepared "${page/order_id DESC/paid_cents DESC}"
+measure view-in-list run_script 8 prepared \
+  'SELECT * FROM product_page WHERE product_id IN (:id / 2, :id / 3, :id / 5);'
+measure example-open-issues run_script 8 prepared \
+  'SELECT * FROM open_issues WHERE project_id = :id % 1000 ORDER BY priority, number DESC LIMIT 20;'
+measure example-balances run_script 8 prepared \
+  'SELECT * FROM usd_balances WHERE company_id = md5((:id % 1000)::text)::uuid ORDER BY account;'
 measure view-aggregate run_script 8 prepared 'SELECT sum(price_cents) FROM order_history WHERE customer_id = :id;'
 measure table-row run_script 8 prepared 'SELECT * FROM customers WHERE customer_id = :id;'
 measure table-page run_script 8 prepared "${page/order_history/orders}"
 measure table-in-list run_script 8 prepared 'SELECT * FROM customers WHERE customer_id IN (:id, :id + 1, :id + 2);'
 measure table-join run_script 8 prepared \
   'SELECT name, order_id FROM customers JOIN orders USING (customer_id) WHERE customer_id = :id;'
+measure table-aggregate run_script 8 prepared 'SELECT status, sum(paid_cents) FROM orders WHERE customer_id = :id GROUP BY 1;'
+measure table-join-other-shards run_script 8 prepared \
+  'SELECT name, score FROM reviews JOIN products USING (product_id) WHERE customer_id = :id;'
+measure table-keyset run_script 8 prepared 'SELECT * FROM customers WHERE customer_id > :id ORDER BY 1 LIMIT 20;'
+measure table-max-key run_script 8 prepared 'SELECT max(customer_id) FROM customers;'
+measure small-table-scan run_script 8 prepared "SELECT count(*) FROM sellers WHERE name LIKE '%7';"
 measure select-constant run_script 8 prepared 'SELECT 1;'
 measure set-config run_script 8 prepared "SELECT set_config('lockstep.session', '', false);"
 measure set-literal run_script 8 simple "SET app.request = ':n';"
@@ -75,8 +109,13 @@ measure insert-32-connections-1-key run_script 32 prepared "${insert/:id/:client
 measure interactive-transaction run_script 32 prepared \
   "BEGIN;\nSELECT * FROM customers WHERE customer_id = :id FOR UPDATE;\n$insert\nCOMMIT;"
 measure batch-of-100 run_script 4 prepared "\\\\startpipeline\n$batch\\\\endpipeline"
-measure table-scan-rows run_sql -c 'SELECT count(*) FROM orders WHERE quantity > 0'
+measure table-scan-rows repeat_scan "$order_count" 'SELECT count(*) FROM orders WHERE quantity > 1'
+measure table-group-rows repeat_scan "$order_count" 'SELECT seller_id, avg(paid_cents) FROM orders GROUP BY 1'
+measure table-top-rows repeat_scan "$order_count" 'SELECT * FROM orders ORDER BY paid_cents DESC LIMIT 10'
+measure table-join-rows repeat_scan "$order_count" \
+  'SELECT sum(quantity * price_cents) FROM orders JOIN products USING (product_id)'
+measure view-scan-rows repeat_scan "$order_count" 'SELECT sum(price_cents) FROM order_history WHERE quantity > 1'
 measure view-export-rows count_output_rows 'COPY (SELECT * FROM order_history) TO STDOUT'
 measure copy-out-rows count_output_rows 'COPY orders TO STDOUT'
-measure copy-in-rows copy_rows_in
+measure copy-in-rows copy_rows_in 1000000
 run_sql -c 'DROP TABLE timing_events, timing_orders'

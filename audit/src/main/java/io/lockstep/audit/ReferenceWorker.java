@@ -4,7 +4,7 @@ import com.google.common.primitives.Ints;
 import io.lockstep.protocol.audit.AuditJob;
 import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.cluster.DataflowDefinition;
-import io.lockstep.protocol.shard.TableRowSource;
+import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
@@ -17,6 +17,7 @@ import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
@@ -139,13 +140,13 @@ final class ReferenceWorker {
 
     private RowSource openScan(ScanQuery query) {
         if (query.scan() instanceof Plan.TableScan) {
-            return new TableRowSource(
-                    context.scanner(),
-                    job.cut(),
-                    query,
-                    EvaluationContext.EMPTY,
-                    shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
-                    job.isThrottled() ? TableRowSource.Prefetch.MINIMAL : TableRowSource.Prefetch.LOCAL);
+            return new TableScans(
+                            context.scanner(),
+                            job.cut(),
+                            PortableContext.NONE,
+                            shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
+                            job.isThrottled() ? TableScans.Prefetch.MINIMAL : TableScans.Prefetch.LOCAL)
+                    .openScan(query);
         }
         int exchangeIndex = DistributedPlan.getExchangeIndex(query.scan());
         return new ExchangeReader(

@@ -13,6 +13,7 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardScanner;
@@ -189,7 +190,18 @@ final class ShardCluster {
 
     private ScanPage scanPage(Cut cut, int shardId, int storageId, byte[] fromKey) {
         Object outcome = await(callback -> scanner.scan(
-                cut, shardId, storageId, fromKey, KeyRange.ALL.end(), 64, callback::accept, callback::accept));
+                new ShardMessage.ScanRequest(
+                        shardId,
+                        cut.term(shardId),
+                        cut.index(shardId),
+                        storageId,
+                        fromKey,
+                        KeyRange.ALL.end(),
+                        64,
+                        ShardMessage.ScanRequest.Access.FORWARD,
+                        null),
+                callback::accept,
+                callback::accept));
         if (outcome instanceof SqlError error) {
             throw new SqlException(error);
         }

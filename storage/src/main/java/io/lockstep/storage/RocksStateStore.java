@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
@@ -60,6 +61,17 @@ final class RocksStateStore implements StateStore {
 
     private void scanRange(@Nullable Snapshot snapshot, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor)
             throws RocksDBException {
+        iterateRange(snapshot, from, to, reverse, true, iterator -> visitor.visit(iterator.key(), iterator.value()));
+    }
+
+    private void iterateRange(
+            @Nullable Snapshot snapshot,
+            byte[] from,
+            byte[] to,
+            boolean reverse,
+            boolean fillsCache,
+            Predicate<RocksIterator> visitor)
+            throws RocksDBException {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return;
         }
@@ -67,6 +79,7 @@ final class RocksStateStore implements StateStore {
                 Slice upperBound = new Slice(to);
                 ReadOptions options = new ReadOptions()
                         .setSnapshot(snapshot)
+                        .setFillCache(fillsCache)
                         .setIterateLowerBound(lowerBound)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(options)) {
@@ -75,7 +88,7 @@ final class RocksStateStore implements StateStore {
             } else {
                 iterator.seek(from);
             }
-            while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
+            while (iterator.isValid() && visitor.test(iterator)) {
                 if (reverse) {
                     iterator.prev();
                 } else {
@@ -207,6 +220,27 @@ final class RocksStateStore implements StateStore {
         }
     }
 
+    /** Copies values into one buffer, because allocating an array through JNI costs more than a step of the iterator. */
+    private static final class ValueCopier implements Predicate<RocksIterator> {
+        private final StateSnapshot.ValueVisitor visitor;
+        private byte[] buffer = new byte[256];
+        private byte @Nullable [] refusedKey;
+
+        ValueCopier(StateSnapshot.ValueVisitor visitor) {
+            this.visitor = visitor;
+        }
+
+        @Override
+        public boolean test(RocksIterator iterator) {
+            int length = iterator.value(buffer);
+            if (length > buffer.length) {
+                buffer = iterator.value();
+            }
+            refusedKey = visitor.visit(buffer, length) ? null : iterator.key();
+            return refusedKey == null;
+        }
+    }
+
     private final class RocksSnapshot implements StateSnapshot {
         private final Snapshot snapshot;
         private final ReadOptions options;
@@ -228,6 +262,16 @@ final class RocksStateStore implements StateStore {
             callPinned(() -> {
                 scanRange(snapshot, from, to, reverse, visitor);
                 return true;
+            });
+        }
+
+        @Override
+        public byte @Nullable [] scanValues(
+                byte[] from, byte[] to, boolean reverse, boolean fillsCache, ValueVisitor visitor) {
+            ValueCopier copier = new ValueCopier(visitor);
+            return this.<byte @Nullable []>callPinned(() -> {
+                iterateRange(snapshot, from, to, reverse, fillsCache, copier);
+                return copier.refusedKey;
             });
         }
 

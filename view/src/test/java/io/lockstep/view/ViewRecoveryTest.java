@@ -184,7 +184,7 @@ class ViewRecoveryTest {
         RowDigests expected = RowDigests.createEmpty(16);
         PackedRows.decode(views.model.computeRows(ReadRequest.ofPartition(0, 1), 1))
                 .forEach(row -> expected.addRowHash(RowDigests.hashRow(row, new ByteWriter())));
-        int columnCount = ViewModel.SHAPE.columns().size();
+        int columnCount = ViewModel.SHAPE.outputs().size();
         Supplier<Boolean> verifyStorage = () -> views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.verifyStorage(REPLICA, 0, onResult, ViewRecoveryTest::throwError));

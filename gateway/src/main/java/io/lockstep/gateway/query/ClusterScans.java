@@ -6,7 +6,7 @@ import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.protocol.shard.TableRowSource;
+import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
@@ -15,10 +15,10 @@ import io.lockstep.sql.executor.QueryExecution;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.executor.ScanProvider;
-import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the executor with the tables, views and system relations of one query. */
@@ -103,30 +102,40 @@ final class ClusterScans implements ScanProvider {
         return openStoredRows(query);
     }
 
-    /** Drops the sort if the index has the order, so that a LIMIT stops the scan early. */
     @Override
-    public @Nullable RowSource openQuery(ScanQuery query) {
-        if (!(query.scan() instanceof Plan.ViewScan scan)
-                || query.order().isEmpty()
-                || !requireNonNull(findIndex(query)).isOrdered(query)) {
-            return null;
-        }
-        UnaryOperator<Expression> toScanColumns =
-                expression -> Expressions.remapColumns(expression, scan.columns()::indexOf);
-        Plan limited = new Plan.Limit(
-                new Plan.Filter(scan, toScanColumns.apply(query.filter())), query.limit(), query.offset());
-        return execute(
-                new Plan.Project(
-                        limited, query.outputs().stream().map(toScanColumns).toList()),
-                context,
-                _ -> openStoredRows(query));
+    public boolean isOrdered(ScanQuery query) {
+        return query.scan() instanceof Plan.ViewScan
+                && requireNonNull(findIndex(query)).isOrdered(query);
+    }
+
+    @Override
+    public @Nullable RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
+        return query.scan() instanceof Plan.TableScan scan
+                        && !lockedRows.containsKey(scan.table().id())
+                        && findIndex(query) == null
+                ? createTableScans().openPartialAggregate(query, groups)
+                : null;
+    }
+
+    @Override
+    public boolean acceptsJoinKeyFilters() {
+        return true;
     }
 
     private RowSource openStoredRows(ScanQuery query) {
         IndexAccess index = findIndex(query);
         return index == null
-                ? new TableRowSource(lane.scanner(), requireNonNull(cut), query, context)
+                ? createTableScans().openScan(query)
                 : new IndexRowSource(context, query, index, cut == null ? Token.NO_CUT : cut.number());
+    }
+
+    private TableScans createTableScans() {
+        return new TableScans(
+                lane.scanner(),
+                requireNonNull(cut),
+                PortableContext.capture(context, context.parameters(), true),
+                _ -> true,
+                TableScans.Prefetch.CLUSTER);
     }
 
     private @Nullable IndexAccess findIndex(ScanQuery query) {

@@ -1,13 +1,19 @@
 package io.lockstep.gateway.query;
 
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.KeyRangeEvaluator;
@@ -29,6 +35,9 @@ final class IndexAccess {
     private final KeyRangeEvaluator ranges;
     private final @Nullable Evaluator limit;
     private final @Nullable Evaluator offset;
+    private final boolean isFilterPushed;
+    private final boolean needsClock;
+    private final boolean needsParameters;
 
     private IndexAccess(Dataflow dataflow, AccessPath path, ScanQuery query) {
         this.dataflow = dataflow;
@@ -36,6 +45,12 @@ final class IndexAccess {
         this.ranges = new KeyRangeEvaluator(path);
         this.limit = query.limit() == null ? null : ExpressionCompiler.compile(query.limit());
         this.offset = query.offset() == null ? null : ExpressionCompiler.compile(query.offset());
+        List<Expression> expressions =
+                Lists.asList(path.residual(), query.outputs().toArray(Expression[]::new));
+        this.isFilterPushed = !Expressions.isVolatile(path.residual());
+        this.needsClock = !expressions.stream().allMatch(Expressions::isDeterministic);
+        this.needsParameters = expressions.stream()
+                .anyMatch(root -> Expressions.anyMatch(root, Expression.Parameter.class::isInstance));
     }
 
     /** Returns null if the relation has no dataflow that is readable at {@code cutNumber}. */
@@ -73,6 +88,23 @@ final class IndexAccess {
                 && (query.order().isEmpty()
                         || partitionCount() == 1
                         || !path.prefix().isEmpty());
+    }
+
+    /** Returns whether the replica applies all of the query's filter. */
+    boolean isFilterPushed() {
+        return isFilterPushed;
+    }
+
+    ReadShape createShape(List<Expression> outputs, RowEncoding encoding) {
+        return new ReadShape(dataflow.id(), isFilterPushed ? path.residual() : Expressions.TRUE, outputs, encoding);
+    }
+
+    /** Returns the {@link ReadRequest#context} of one execution. */
+    @Nullable
+    PortableContext captureContext(StatementContext context) {
+        return needsClock || needsParameters
+                ? PortableContext.capture(context, context.parameters(), needsClock)
+                : null;
     }
 
     List<KeyRange> evaluateRanges(EvaluationContext context) {

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.LongMath;
 import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.gateway.session.Session;
@@ -7,7 +9,6 @@ import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
-import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -15,6 +16,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
@@ -43,6 +45,7 @@ final class IndexRowSource implements RowSource {
     private final List<Integer> columns;
     private final int rowWidth;
     private final PreparedRead read;
+    private final @Nullable PortableContext portableContext;
     private final ArrayDeque<PartitionRange> ranges = new ArrayDeque<>();
     private final long rowLimitPerRange;
     private long cut;
@@ -62,8 +65,10 @@ final class IndexRowSource implements RowSource {
                 : access.dataflow().definition().plan().types().size();
         this.read = session.lane()
                 .views()
-                .prepare(new ReadShape(access.dataflow().id(), columns, new RowEncoding.StoredRows()));
-        this.rowLimitPerRange = access.path().hasResidual() || access.path().needsSort()
+                .prepare(access.createShape(
+                        requireNonNull(ScanQuery.match(query.scan())).outputs(), new RowEncoding.StoredRows()));
+        this.portableContext = access.captureContext(context);
+        this.rowLimitPerRange = !access.isFilterPushed() || access.path().needsSort()
                 ? ReadRequest.NO_LIMIT
                 : LongMath.saturatedAdd(access.evaluateLimit(context), access.evaluateOffset(context));
         for (KeyRange range : access.evaluateRanges(context)) {
@@ -145,7 +150,8 @@ final class IndexRowSource implements RowSource {
                 0,
                 rowLimitPerRange,
                 requestedCut,
-                isExact);
+                isExact,
+                portableContext);
     }
 
     private RowPage convertPage(Page page) {

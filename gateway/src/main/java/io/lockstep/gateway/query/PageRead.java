@@ -14,12 +14,10 @@ import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ReadRequest;
-import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.Plan;
@@ -41,7 +39,7 @@ public final class PageRead {
 
     private final ScanQuery query;
     private final long catalogVersion;
-    private final List<Integer> columns;
+
     private final Map<FormatCodes, PreparedRead> preparedReads = new HashMap<>();
     private long metadataVersion = -1;
     private @Nullable IndexAccess access;
@@ -52,15 +50,10 @@ public final class PageRead {
     private PageRead(ScanQuery query, long catalogVersion) {
         this.query = query;
         this.catalogVersion = catalogVersion;
-        this.columns = query.outputs().stream()
-                .map(output -> ((Expression.Column) output).index())
-                .toList();
     }
 
     static @Nullable PageRead match(@Nullable ScanQuery query, Catalog catalog) {
-        boolean isMatch = query != null
-                && query.scan() instanceof Plan.ViewScan
-                && query.outputs().stream().allMatch(Expression.Column.class::isInstance);
+        boolean isMatch = query != null && query.scan() instanceof Plan.ViewScan && !query.isVolatile();
         return isMatch ? new PageRead(requireNonNull(query), catalog.version()) : null;
     }
 
@@ -152,7 +145,15 @@ public final class PageRead {
                 ? 0
                 : KeyCodec.partitionOfValue(range.partitionKey(), index.partitionCount());
         return new ReadRequest(
-                partition, range.start(), range.end(), index.path().isBackward(), offset, limit, cut, isExactCut);
+                partition,
+                range.start(),
+                range.end(),
+                index.path().isBackward(),
+                offset,
+                limit,
+                cut,
+                isExactCut,
+                index.captureContext(context));
     }
 
     private @Nullable IndexAccess getAccess(Session session) {
@@ -181,8 +182,7 @@ public final class PageRead {
 
     private static boolean isSingleRange(IndexAccess index) {
         AccessPath path = index.path();
-        return !path.hasResidual()
-                && !path.needsSort()
+        return !path.needsSort()
                 && path.prefix().stream().noneMatch(AccessPath.KeyValue::isList)
                 && (index.partitionCount() == 1 || !path.prefix().isEmpty());
     }
@@ -197,12 +197,12 @@ public final class PageRead {
             if (preparedReads.size() == MAX_CACHED_ENCODINGS) {
                 preparedReads.clear();
             }
-            List<Boolean> binaryFlags = IntStream.range(0, columns.size())
+            List<Boolean> binaryFlags = IntStream.range(0, query.outputs().size())
                     .mapToObj(formats::isBinary)
                     .toList();
             RowEncoding encoding = new RowEncoding.DataRows(
                     binaryFlags, session.settings().timeZone().getId());
-            read = session.lane().views().prepare(new ReadShape(index.dataflow().id(), columns, encoding));
+            read = session.lane().views().prepare(index.createShape(query.outputs(), encoding));
             preparedReads.put(formats, read);
         }
         lastRead = read;

@@ -22,6 +22,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.ExtremeRewriter;
 import io.lockstep.sql.plan.KeyRangeEvaluator;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
@@ -57,10 +58,10 @@ public final class PreparedQuery {
      */
     private final Evaluator @Nullable [] singleRowOutputs;
 
-    /** Prepares {@code plan}. If {@code requiresLatest}, a scan reflects all acknowledged writes in any session. */
-    public PreparedQuery(Catalog catalog, Plan plan, boolean requiresLatest) {
+    /** Prepares {@code boundPlan}. If {@code requiresLatest}, a scan reflects all acknowledged writes in any session. */
+    public PreparedQuery(Catalog catalog, Plan boundPlan, boolean requiresLatest) {
         this.catalog = catalog;
-        this.plan = plan;
+        this.plan = ExtremeRewriter.rewrite(boundPlan);
         this.requiresLatest = requiresLatest;
         storedScans = Plans.getScans(plan).stream()
                 .filter(scan -> !(scan instanceof Plan.SystemScan))

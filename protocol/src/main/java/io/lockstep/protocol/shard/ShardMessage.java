@@ -3,7 +3,10 @@ package io.lockstep.protocol.shard;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Message;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.plan.ScanFragment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between a shard replica and its clients. */
 public sealed interface ShardMessage extends Message {
@@ -36,9 +39,42 @@ public sealed interface ShardMessage extends Message {
     /** Asks the client to send the request again with its plans. */
     record UnknownPlan(int shardId, long sequence) implements ShardMessage {}
 
-    /** Asks any replica for rows in {@code [fromKey, toKey)} as of the committed entry {@code (term, index)}. */
-    record ScanRequest(int shardId, long term, long index, long storageId, byte[] fromKey, byte[] toKey, int maxBytes)
-            implements ShardMessage {}
+    /**
+     * Asks any replica for the rows with primary keys in {@code [fromKey, toKey)} as of the committed entry
+     * {@code (term, index)}.
+     *
+     * @param maxBytes the page ends after about this many bytes of stored rows
+     * @param fragment what to compute from the rows, or null to return them as they are stored
+     */
+    record ScanRequest(
+            int shardId,
+            long term,
+            long index,
+            long storageId,
+            byte[] fromKey,
+            byte[] toKey,
+            int maxBytes,
+            Access access,
+            @Nullable ScanFragment fragment)
+            implements ShardMessage {
+        public static final int SMALL_PAGE_BYTES = 16 << 10;
+
+        /** How to read the range. */
+        public enum Access {
+            FORWARD,
+            BACKWARD,
+            /** {@code fromKey} is a whole primary key, and the only one in the range. */
+            ONE_KEY
+        }
+
+        /** Returns whether the page probably belongs to a short query, which deserves priority and the block cache. */
+        public boolean isSmall() {
+            return maxBytes <= SMALL_PAGE_BYTES;
+        }
+    }
+
+    /** Answers a {@link ScanRequest} whose fragment has failed, as it would on every replica. */
+    record ScanFailure(SqlError error) implements ShardMessage {}
 
     /** Refuses a scan, for good if the replica has {@code expired} the position. */
     record ScanRefusal(boolean expired) implements ShardMessage {}

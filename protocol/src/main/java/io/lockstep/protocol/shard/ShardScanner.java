@@ -57,25 +57,27 @@ public final class ShardScanner {
             Consumer<ScanPage> onPage,
             Consumer<SqlError> onError) {
         return scan(
-                cut, shardId, storageId, fromKey, KeyCodec.prefixEnd(new byte[0]), DEFAULT_PAGE_BYTES, onPage, onError);
+                new ScanRequest(
+                        shardId,
+                        cut.term(shardId),
+                        cut.index(shardId),
+                        storageId,
+                        fromKey,
+                        KeyCodec.prefixEnd(new byte[0]),
+                        DEFAULT_PAGE_BYTES,
+                        ScanRequest.Access.FORWARD,
+                        null),
+                onPage,
+                onError);
     }
 
     /**
-     * Reads about {@code maxBytes} of the rows whose {@link KeyCodec} primary keys are in {@code [fromKey, toKey)}.
+     * Reads one page.
      *
-     * @param onError receives 72000 if no replica can reconstruct the cut any more, or 57P03 if none is available
+     * @param onError receives 72000 if no replica can reconstruct the position any more, 57P03 if none is available, or
+     *     the error of an expression in the request's fragment
      */
-    public Cancellable scan(
-            Cut cut,
-            int shardId,
-            long storageId,
-            byte[] fromKey,
-            byte[] toKey,
-            int maxBytes,
-            Consumer<ScanPage> onPage,
-            Consumer<SqlError> onError) {
-        ScanRequest request = new ScanRequest(
-                shardId, cut.terms()[shardId], cut.indexes()[shardId], storageId, fromKey, toKey, maxBytes);
+    public Cancellable scan(ScanRequest request, Consumer<ScanPage> onPage, Consumer<SqlError> onError) {
         PageFetch fetch = new PageFetch(request, onPage, onError);
         fetch.send();
         return () -> fetch.attempt.cancel();
@@ -143,6 +145,10 @@ public final class ShardScanner {
             if (response instanceof ScanPage page) {
                 preferredNodeIds.put(request.shardId(), nodeId);
                 onPage.accept(page);
+                return;
+            }
+            if (response instanceof ShardMessage.ScanFailure(SqlError error)) {
+                onError.accept(error);
                 return;
             }
             if (((ScanRefusal) response).expired()) {

@@ -1,109 +1,75 @@
 package io.lockstep.protocol.shard;
 
-import com.google.common.math.LongMath;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.PageRequestSlot;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
-import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
-import io.lockstep.sql.expression.Expressions;
-import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.KeyRangeEvaluator;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
-import io.lockstep.storage.RowCodec;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a table at one cut for the batch executor, from several shards at a time. It reads only the primary key ranges
- * and decodes only the columns that its query needs. The caller pins the cut.
+ * Reads key ranges of a table from several shards at a time. The first page of each range is small, so that look-ups,
+ * small tables and queries with a LIMIT can ask many shards at once.
  */
-public final class TableRowSource implements RowSource {
-    /** How many pages are requested or buffered at a time, and their size. */
-    public record Prefetch(int pageCount, int pageBytes) {
-        /** Keeps many nodes busy. */
-        public static final Prefetch CLUSTER = new Prefetch(8, ShardScanner.DEFAULT_PAGE_BYTES);
+final class TableRowSource implements RowSource {
+    private static final int PAGE_GROWTH_FACTOR = 8;
+    private static final int SMALL_PAGES_PER_FULL_PAGE = 8;
 
-        /** Keeps one event loop supplied from its own node. */
-        public static final Prefetch LOCAL = new Prefetch(2, ShardScanner.DEFAULT_PAGE_BYTES);
-
-        /** Occupies a core for only a fraction of a millisecond at a time. */
-        public static final Prefetch MINIMAL = new Prefetch(1, 48 << 10);
-    }
-
-    /** The first pages of a query with a LIMIT are small, because few of their rows are usually needed. */
-    private static final int LIMITED_PAGE_BYTES = 8 << 10;
-
-    private final ShardScanner scanner;
-    private final Cut cut;
-    private final Table table;
-    private final BitSet decodedColumns;
+    private final TableScans scans;
+    private final long storageId;
+    private final ScanRequest.Access access;
+    private final @Nullable ScanFragment fragment;
+    private final PackedRows.RowDecoder<Object[]> decoder;
     private final long rowLimitPerRange;
     private final ArrayDeque<Cursor> idleCursors = new ArrayDeque<>();
-    private final List<Cursor> activeCursors = new ArrayList<>();
-    private final ArrayDeque<ScanPage> pages = new ArrayDeque<>();
+    private final Set<Cursor> activeCursors = new LinkedHashSet<>();
+    private final ArrayDeque<BufferedPage> pages = new ArrayDeque<>();
     private final PageRequestSlot request = new PageRequestSlot();
-    private final Prefetch prefetch;
 
-    public TableRowSource(ShardScanner scanner, Cut cut, ScanQuery query, EvaluationContext context) {
-        this(scanner, cut, query, context, _ -> true, Prefetch.CLUSTER);
-    }
+    /** How many more small pages may be requested or buffered. */
+    private int freeSlotCount;
 
-    /** Creates a source that reads only the shards whose id {@code shardFilter} accepts. */
-    public TableRowSource(
-            ShardScanner scanner,
-            Cut cut,
-            ScanQuery query,
-            EvaluationContext context,
-            IntPredicate shardFilter,
-            Prefetch prefetch) {
-        this.prefetch = prefetch;
-        this.scanner = scanner;
-        this.cut = cut;
-        table = ((Plan.TableScan) query.scan()).table();
-        decodedColumns = findReferencedColumns(query);
-        AccessPath path = query.getAccessPath(table.getPrimaryKeyOrder());
-        rowLimitPerRange = path.needsSort() || path.isBackward() || path.hasResidual()
-                ? Long.MAX_VALUE
-                : LongMath.saturatedAdd(
-                        evaluateCount(query.limit(), Long.MAX_VALUE, context),
-                        evaluateCount(query.offset(), 0, context));
-        int shardCount = cut.indexes().length;
-        int pageBytes = query.limit() == null ? prefetch.pageBytes() : LIMITED_PAGE_BYTES;
-        for (KeyRange range : new KeyRangeEvaluator(path).evaluate(context)) {
+    private record BufferedPage(byte[] packedRows, int slotCount) {}
+
+    TableRowSource(
+            TableScans scans,
+            Table table,
+            AccessPath path,
+            @Nullable ScanFragment fragment,
+            PackedRows.RowDecoder<Object[]> decoder) {
+        this.scans = scans;
+        this.storageId = table.storageId();
+        this.access = path.hasWholeKeys()
+                ? ScanRequest.Access.ONE_KEY
+                : path.isBackward() ? ScanRequest.Access.BACKWARD : ScanRequest.Access.FORWARD;
+        this.fragment = fragment;
+        this.decoder = decoder;
+        this.rowLimitPerRange = fragment != null && fragment.reduction() instanceof ScanFragment.FirstRows first
+                ? first.rowLimit()
+                : Long.MAX_VALUE;
+        this.freeSlotCount = scans.prefetch().pageCount() * SMALL_PAGES_PER_FULL_PAGE;
+        int shardCount = scans.cut().shardCount();
+        for (KeyRange range : new KeyRangeEvaluator(path).evaluate(scans.context())) {
             IntStream shardIds = range.partitionKey() == null
                     ? IntStream.range(0, shardCount)
                     : IntStream.of(KeyCodec.partitionOfValue(range.partitionKey(), shardCount));
-            shardIds.filter(shardFilter).forEach(shardId -> idleCursors.add(new Cursor(shardId, range, pageBytes)));
+            shardIds.filter(scans.shardFilter()).forEach(shardId -> idleCursors.add(new Cursor(shardId, range)));
         }
-    }
-
-    private static BitSet findReferencedColumns(ScanQuery query) {
-        BitSet columns = Expressions.getReferencedColumns(query.filter());
-        query.outputs().forEach(output -> columns.or(Expressions.getReferencedColumns(output)));
-        query.order().forEach(key -> columns.set(key.column()));
-        return columns;
-    }
-
-    private static long evaluateCount(@Nullable Expression count, long defaultValue, EvaluationContext context) {
-        return count != null && ExpressionCompiler.compile(count).evaluate(new Object[0], context) instanceof Long value
-                ? value
-                : defaultValue;
     }
 
     @Override
@@ -124,61 +90,63 @@ public final class TableRowSource implements RowSource {
         if (!request.isWaiting()) {
             return;
         }
-        ScanPage page = pages.poll();
-        while (!idleCursors.isEmpty() && activeCursors.size() + pages.size() < prefetch.pageCount()) {
+        BufferedPage page = pages.poll();
+        freeSlotCount += page == null ? 0 : page.slotCount();
+        while (!idleCursors.isEmpty() && freeSlotCount > 0) {
             idleCursors.removeFirst().requestPage();
         }
         boolean isLast = pages.isEmpty() && activeCursors.isEmpty();
         if (page != null || isLast) {
             request.deliverPage(new RowPage(
-                    page == null ? List.of() : PackedRows.decodeLazily(page.packedRows(), this::decodeRow), isLast));
+                    page == null ? List.of() : PackedRows.decodeLazily(page.packedRows(), decoder), isLast));
         }
-    }
-
-    private Object[] decodeRow(byte[] bytes, int rowOffset, int length) {
-        int offset = rowOffset;
-        int end = offset + length;
-        Object[] row = new Object[decodedColumns.length()];
-        for (int column = 0; column < row.length; column++) {
-            if (decodedColumns.get(column)) {
-                row[column] = offset < end
-                        ? RowCodec.readValue(bytes, offset)
-                        : table.columns().get(column).missingValue();
-            }
-            offset = offset < end ? RowCodec.skipField(bytes, offset) : end;
-        }
-        return row;
     }
 
     /** The unread part of one key range on one shard. */
     private final class Cursor {
         private final int shardId;
-        private final byte[] endKey;
-        private byte[] nextKey;
-        private int pageBytes;
+        private byte[] fromKey;
+        private byte[] toKey;
+        private int pageBytes = ScanRequest.SMALL_PAGE_BYTES;
         private long rowCount;
         private Cancellable call = Cancellable.NONE;
 
-        Cursor(int shardId, KeyRange range, int pageBytes) {
+        Cursor(int shardId, KeyRange range) {
             this.shardId = shardId;
-            this.nextKey = range.start();
-            this.endKey = range.end();
-            this.pageBytes = pageBytes;
+            this.fromKey = range.start();
+            this.toKey = range.end();
         }
 
         void requestPage() {
+            Cut cut = scans.cut();
+            var message = new ScanRequest(
+                    shardId,
+                    cut.term(shardId),
+                    cut.index(shardId),
+                    storageId,
+                    fromKey,
+                    toKey,
+                    pageBytes,
+                    access,
+                    fragment);
+            int slotCount = message.isSmall() ? 1 : SMALL_PAGES_PER_FULL_PAGE;
+            freeSlotCount -= slotCount;
             activeCursors.add(this);
-            call = scanner.scan(
-                    cut, shardId, table.storageId(), nextKey, endKey, pageBytes, this::onPage, request::fail);
+            call = scans.scanner().scan(message, page -> onPage(page, slotCount), request::fail);
         }
 
-        private void onPage(ScanPage page) {
+        private void onPage(ScanPage page, int slotCount) {
             activeCursors.remove(this);
-            pages.add(page);
+            pages.add(new BufferedPage(page.packedRows(), slotCount));
             rowCount += page.rowCount();
             if (page.nextKey() != null && rowCount < rowLimitPerRange) {
-                nextKey = page.nextKey();
-                pageBytes = Math.min(4 * pageBytes, prefetch.pageBytes());
+                if (access == ScanRequest.Access.BACKWARD) {
+                    toKey = page.nextKey();
+                } else {
+                    fromKey = page.nextKey();
+                }
+                pageBytes = Math.min(
+                        PAGE_GROWTH_FACTOR * pageBytes, scans.prefetch().pageBytes());
                 idleCursors.addFirst(this);
             }
             deliverPage();

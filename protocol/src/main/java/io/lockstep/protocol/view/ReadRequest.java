@@ -1,5 +1,6 @@
 package io.lockstep.protocol.view;
 
+import io.lockstep.sql.function.PortableContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param isReverse whether to read against the index order
  * @param limit {@link #NO_LIMIT} or the maximum row count
  * @param cut the only acceptable cut if {@code isExactCut}, otherwise the lowest one
+ * @param context what the expressions of the shape depend on, or null if that is only the row
  */
 public record ReadRequest(
         int partition,
@@ -18,8 +20,21 @@ public record ReadRequest(
         long offset,
         long limit,
         long cut,
-        boolean isExactCut) {
+        boolean isExactCut,
+        @Nullable PortableContext context) {
     public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    public ReadRequest(
+            int partition,
+            byte[] from,
+            byte @Nullable [] to,
+            boolean isReverse,
+            long offset,
+            long limit,
+            long cut,
+            boolean isExactCut) {
+        this(partition, from, to, isReverse, offset, limit, cut, isExactCut, null);
+    }
 
     /** Returns a request for every row of {@code partition} at exactly {@code cut}. */
     public static ReadRequest ofPartition(int partition, long cut) {

@@ -3,7 +3,6 @@ package io.lockstep.shard.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
-import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
@@ -11,13 +10,10 @@ import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.state.AppliedState;
-import io.lockstep.shard.state.OverlayScan;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import io.lockstep.shard.state.StorageKeys;
-import io.lockstep.storage.StateReader;
 import io.lockstep.storage.StateSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class PinnedState {
     private static final int LOG_READ_BYTES = 1 << 20;
     private static final int UNDO_OVERHEAD_BYTES = 128;
-    private static final int MAX_PAGE_BYTES = 4 << 20;
+
     private static final int MAX_ACTIVE_SCANS = 256;
 
     private final EventLoop loop;
@@ -45,6 +42,7 @@ final class PinnedState {
 
     private final List<Runnable> deferredScans = new ArrayList<>();
     private final Map<Long, Long> renewalNanosByHolderId = new HashMap<>();
+    private final Map<Long, Boolean> droppedByStorageId = new ConcurrentHashMap<>();
     private @Nullable StateSnapshot snapshot;
 
     private int runningScanCount;
@@ -119,28 +117,23 @@ final class PinnedState {
         } else {
             runningScanCount++;
             StateSnapshot source = requireNonNull(snapshot);
-            store.scanReads().submit(() -> readPage(source, request), page -> {
+            Consumer<Message> onPage = page -> {
                 runningScanCount--;
                 releaseIfUnused();
                 responder.accept(page);
-            });
+            };
+            if (request.isSmall()) {
+                store.smallScanReads().submit(() -> readPage(source, request), onPage);
+            } else {
+                store.scanReads().submitLong(() -> readPage(source, request), onPage);
+            }
         }
     }
 
     private Message readPage(StateSnapshot source, ScanRequest request) {
-        if (source.get(StorageKeys.forDroppedTable(request.shardId(), request.storageId())) != null) {
-            return new ScanRefusal(true);
-        }
-        PageBuilder page = new PageBuilder(Math.clamp(request.maxBytes(), 1, MAX_PAGE_BYTES));
-        OverlayScan.run(
-                source::scan,
-                beforeImages,
-                image -> image.orElse(null),
-                StorageKeys.forRow(request.shardId(), request.storageId(), request.fromKey()),
-                StorageKeys.forRow(request.shardId(), request.storageId(), request.toKey()),
-                false,
-                page);
-        return new ScanPage(page.rows.toByteArray(), page.rowCount, page.nextKey);
+        boolean isDropped = droppedByStorageId.computeIfAbsent(
+                request.storageId(), id -> source.get(StorageKeys.forDroppedTable(request.shardId(), id)) != null);
+        return isDropped ? new ScanRefusal(true) : new PageReader(source, beforeImages, request).readPage();
     }
 
     void hold(long holderId) {
@@ -187,28 +180,6 @@ final class PinnedState {
         if (closed && runningScanCount == 0 && snapshot != null) {
             snapshot.close();
             snapshot = null;
-        }
-    }
-
-    private static final class PageBuilder implements StateReader.EntryVisitor {
-        private final ByteWriter rows = new ByteWriter();
-        private final int maxBytes;
-        private int rowCount;
-        private byte @Nullable [] nextKey;
-
-        PageBuilder(int maxBytes) {
-            this.maxBytes = maxBytes;
-        }
-
-        @Override
-        public boolean visit(byte[] key, byte[] value) {
-            if (rows.size() >= maxBytes) {
-                nextKey = Arrays.copyOfRange(key, StorageKeys.TABLE_PREFIX_BYTES, key.length);
-                return false;
-            }
-            rows.writeLengthPrefixed(value);
-            rowCount++;
-            return true;
         }
     }
 }

@@ -23,20 +23,28 @@ public final class ReadQueue {
     }
 
     public <T> void submit(Callable<T> read, Consumer<T> callback) {
+        startOrEnqueue(() -> loop.runBlocking(read, result -> finishRead(result, callback), onFailure));
+    }
+
+    /** Like {@link #submit}, at a priority that leaves the CPU to short requests. */
+    public <T> void submitLong(Callable<T> read, Consumer<T> callback) {
+        startOrEnqueue(() -> loop.runInBackground(read, result -> finishRead(result, callback), onFailure));
+    }
+
+    private void startOrEnqueue(Runnable start) {
         if (runningReadCount == MAX_RUNNING_READS) {
-            waitingReads.add(() -> submit(read, callback));
-            return;
+            waitingReads.add(start);
+        } else {
+            runningReadCount++;
+            start.run();
         }
-        runningReadCount++;
-        loop.runBlocking(
-                read,
-                result -> {
-                    runningReadCount--;
-                    if (!waitingReads.isEmpty()) {
-                        waitingReads.remove().run();
-                    }
-                    callback.accept(result);
-                },
-                onFailure);
+    }
+
+    private <T> void finishRead(T result, Consumer<T> callback) {
+        runningReadCount--;
+        if (!waitingReads.isEmpty()) {
+            startOrEnqueue(waitingReads.remove());
+        }
+        callback.accept(result);
     }
 }

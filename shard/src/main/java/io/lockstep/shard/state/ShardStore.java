@@ -29,6 +29,7 @@ public final class ShardStore implements AutoCloseable {
     private final StateStore data;
     private final ReadQueue statementReads;
     private final ReadQueue scanReads;
+    private final SmallReadBatcher smallScanReads;
 
     /** Opens the newest generation and loads its replicas. Blocks. */
     public ShardStore(NodeRuntime runtime, StateStoreFactory factory) {
@@ -38,6 +39,7 @@ public final class ShardStore implements AutoCloseable {
         this.data = openOrReplace();
         this.statementReads = new ReadQueue(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
         this.scanReads = new ReadQueue(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
+        this.smallScanReads = new SmallReadBatcher(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
     }
 
     private StateStore openOrReplace() {
@@ -97,6 +99,11 @@ public final class ShardStore implements AutoCloseable {
     /** Returns the queue for table scans, which must not delay statements. */
     public ReadQueue scanReads() {
         return scanReads;
+    }
+
+    /** Returns the queue for small pages, which must not wait behind long scans. */
+    public SmallReadBatcher smallScanReads() {
+        return smallScanReads;
     }
 
     /** Returns the shards that were found at start-up and have not been taken. */

@@ -168,7 +168,7 @@ final class Accumulators {
         @Override
         public long addArguments(Object[] row, int column) {
             elements.add(row[column]);
-            return Rows.estimateValueBytes(row[column]);
+            return Values.estimateValueBytes(row[column]);
         }
 
         @Override

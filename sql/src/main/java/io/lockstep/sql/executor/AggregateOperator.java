@@ -1,14 +1,8 @@
 package io.lockstep.sql.executor;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.sql.plan.AggregateCall;
-import io.lockstep.storage.ByteKey;
-import java.util.ArrayList;
+import io.lockstep.sql.type.Values;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * partitioned to disk and aggregated afterwards in the same way.
  */
 final class AggregateOperator implements Operator {
-    private static final int GROUP_OVERHEAD_BYTES = 120;
+    private static final int GROUP_OVERHEAD_BYTES = 96;
     private static final int ACCUMULATOR_BYTES = 44;
 
     private final ExecutionTask task;
@@ -30,13 +24,10 @@ final class AggregateOperator implements Operator {
     private final ByteWriter keyBuffer = new ByteWriter();
     private final Map<Integer, SortedArguments> sortedArgumentsBySlot = new TreeMap<>();
     private final Operator overflowOutput = new ConcatOperator(this::aggregateNextPartition);
-    private Map<ByteKey, Group> groupsByKey = new HashMap<>();
-    private List<Group> groups = new ArrayList<>();
+    private final GroupTable groups;
     private @Nullable SpillPartitions overflow;
     private boolean isInputConsumed;
     private int outputIndex;
-
-    private record Group(int index, Object[] keyValues, Accumulator[] accumulators) {}
 
     AggregateOperator(ExecutionTask task, AggregateDefinition definition, Operator input, int depth) {
         this.task = task;
@@ -51,9 +42,7 @@ final class AggregateOperator implements Operator {
                         i, new SortedArguments(task, definition.slots().get(i)));
             }
         }
-        if (definition.keyCount() == 0) {
-            createGroup(Rows.EMPTY);
-        }
+        this.groups = new GroupTable(definition);
     }
 
     @Override
@@ -69,17 +58,12 @@ final class AggregateOperator implements Operator {
             return overflowOutput.nextRow();
         }
         task.chargeWork();
-        Group group = groups.get(outputIndex++);
-        Object[] row = Arrays.copyOf(group.keyValues(), definition.keyCount() + group.accumulators().length);
-        for (int i = 0; i < group.accumulators().length; i++) {
-            row[definition.keyCount() + i] = group.accumulators()[i].getResult();
-        }
-        return row;
+        return groups.getGroup(outputIndex++).computeResult();
     }
 
     private void consumeInput() {
         for (Object[] row = readInputRow(); row != null; row = readInputRow()) {
-            Group group = definition.keyCount() == 0 ? groups.getFirst() : findGroupOrSpill(row);
+            GroupTable.Group group = findGroupOrSpill(row);
             if (group != null) {
                 accumulateRow(group, row);
             }
@@ -93,7 +77,8 @@ final class AggregateOperator implements Operator {
     private void accumulateSortedArguments() {
         sortedArgumentsBySlot.forEach((slotIndex, arguments) -> {
             for (Object[] entry = arguments.nextEntry(); entry != null; entry = arguments.nextEntry()) {
-                addArguments(groups.get(((Long) entry[0]).intValue()).accumulators()[slotIndex], entry, 1);
+                GroupTable.Group group = groups.getGroup(((Long) entry[0]).intValue());
+                reserveResultMemory(group.accumulators()[slotIndex].addArguments(entry, 1));
             }
         });
     }
@@ -103,54 +88,36 @@ final class AggregateOperator implements Operator {
         return input.nextRow();
     }
 
-    private @Nullable Group findGroupOrSpill(Object[] row) {
-        ByteKey key = new ByteKey(Rows.encodeKey(row, 0, definition.keyCount(), keyBuffer));
-        Group group = groupsByKey.get(key);
+    private GroupTable.@Nullable Group findGroupOrSpill(Object[] row) {
+        GroupTable.Group group = groups.findGroup(row);
         if (group != null) {
             return group;
         }
         if (overflow == null) {
-            Object[] keyValues = Arrays.copyOf(row, definition.keyCount());
-            if (groupMemory.tryGrow(Rows.estimateRowBytes(keyValues)
+            // The table holds the key values and their encoding.
+            if (groupMemory.tryGrow(2 * Values.estimateRowBytes(Arrays.copyOf(row, definition.keyCount()))
                     + GROUP_OVERHEAD_BYTES
-                    + key.bytes().length
                     + (long) ACCUMULATOR_BYTES * definition.slots().size())) {
-                group = createGroup(keyValues);
-                groupsByKey.put(key, group);
-                return group;
+                return groups.addGroup(row);
             }
             overflow = new SpillPartitions(task, depth);
         }
-        overflow.appendRow(key.bytes(), row);
+        overflow.appendRow(Rows.encodeKey(row, 0, definition.keyCount(), keyBuffer), row);
         return null;
     }
 
-    private Group createGroup(Object[] keyValues) {
-        Accumulator[] accumulators = new Accumulator[definition.slots().size()];
-        for (int i = 0; i < accumulators.length; i++) {
-            AggregateCall call = definition.slots().get(i).call();
-            accumulators[i] = Accumulators.create(call.function(), call.type());
-        }
-        groups.add(new Group(groups.size(), keyValues, accumulators));
-        return groups.getLast();
-    }
-
-    private void accumulateRow(Group group, Object[] row) {
-        for (int i = 0; i < definition.slots().size(); i++) {
-            AggregateDefinition.Slot slot = definition.slots().get(i);
-            if (!slot.acceptsRow(row)) {
-                continue;
-            }
-            if (slot.order().isEmpty()) {
-                addArguments(group.accumulators()[i], row, slot.firstColumn());
-            } else {
-                requireNonNull(sortedArgumentsBySlot.get(i)).addRow(group.index(), row);
-            }
+    private void accumulateRow(GroupTable.Group group, Object[] row) {
+        reserveResultMemory(groups.accumulateUnordered(group, row));
+        if (!sortedArgumentsBySlot.isEmpty()) {
+            sortedArgumentsBySlot.forEach((slotIndex, arguments) -> {
+                if (definition.slots().get(slotIndex).acceptsRow(row)) {
+                    arguments.addRow(group.index(), row);
+                }
+            });
         }
     }
 
-    private void addArguments(Accumulator accumulator, Object[] row, int firstColumn) {
-        long addedBytes = accumulator.addArguments(row, firstColumn);
+    private void reserveResultMemory(long addedBytes) {
         if (addedBytes > 0) {
             resultMemory.growOrThrow(addedBytes, "aggregate results");
         }
@@ -162,9 +129,8 @@ final class AggregateOperator implements Operator {
     }
 
     private void releaseGroups() {
-        if (!groups.isEmpty()) {
-            groupsByKey = new HashMap<>();
-            groups = new ArrayList<>();
+        if (groups.size() > 0) {
+            groups.clear();
             groupMemory.release();
             resultMemory.release();
         }

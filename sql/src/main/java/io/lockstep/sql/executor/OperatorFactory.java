@@ -6,8 +6,10 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.AggregateSplit;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,16 +78,12 @@ final class OperatorFactory {
     }
 
     private Operator createScan(ScanQuery query) {
-        RowSource result = scans.openQuery(query);
-        if (result != null) {
-            return readSource(result);
-        }
+        List<SortKey> order = query.order().isEmpty() || scans.isOrdered(query) ? List.of() : query.order();
         return addProjection(
                 createLimit(
                         query.limit(),
                         query.offset(),
-                        limit -> addSort(
-                                addFilter(readSource(scans.openScan(query)), query.filter()), query.order(), limit)),
+                        limit -> addSort(addFilter(readSource(scans.openScan(query)), query.filter()), order, limit)),
                 query.outputs());
     }
 
@@ -108,15 +107,48 @@ final class OperatorFactory {
                 node.right().types().size(),
                 node.leftKeys().size(),
                 compiler.createEvaluator(node.residual()));
-        return new JoinOperator(
-                task,
-                join,
-                appendColumns(node.left(), node.leftKeys()),
-                appendColumns(node.right(), node.rightKeys()),
-                0);
+        BinaryOperator<Operator> joiner = (left, right) -> new JoinOperator(task, join, left, right, 0);
+        return scans.acceptsJoinKeyFilters() && AdaptiveJoinOperator.isApplicable(node)
+                ? new AdaptiveJoinOperator(node, this::appendColumns, joiner)
+                : joiner.apply(
+                        appendColumns(node.left(), node.leftKeys()), appendColumns(node.right(), node.rightKeys()));
+    }
+
+    /** Returns an operator that merges partial aggregates from the storage, or null if the storage computes none. */
+    private @Nullable Operator pushAggregate(Plan.Aggregate node) {
+        ScanQuery query = ScanQuery.match(node.input());
+        if (query == null
+                || !(query.scan() instanceof Plan.TableScan)
+                || query.limit() != null
+                || query.offset() != null
+                || query.isVolatile()
+                || !Plans.getExpressions(node).stream()
+                        .allMatch(expression ->
+                                ScanQuery.isPortable(expression) && !Expressions.isVolatile(expression))) {
+            return null;
+        }
+        AggregateSplit split = AggregateSplit.trySplit((Plan.Aggregate)
+                Plans.mapExpressions(node, expression -> Expressions.substituteColumns(expression, query.outputs())));
+        RowSource partialRows = split == null
+                ? null
+                : scans.openPartialAggregate(
+                        query,
+                        new ScanFragment.Groups(
+                                split.partial().groupKeys(), split.partial().aggregates()));
+        if (split == null || partialRows == null) {
+            return null;
+        }
+        closeActions.add(partialRows::close);
+        return new OperatorFactory(task, _ -> partialRows)
+                .createOperator(split.merge(Plans.scanIntermediateResult(
+                        "partial aggregates", split.partial().types())));
     }
 
     private Operator createAggregate(Plan.Aggregate node) {
+        Operator pushed = pushAggregate(node);
+        if (pushed != null) {
+            return pushed;
+        }
         AggregateDefinition definition = AggregateDefinition.of(node);
         return new AggregateOperator(
                 task, definition, addProjection(createOperator(node.input()), definition.inputs()), 0);

@@ -6,6 +6,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -105,7 +106,7 @@ public final class QueryExecution implements RowSource {
                     return new RowPage(rows, true);
                 }
                 rows.add(row);
-                byteCount += Rows.estimateRowBytes(row);
+                byteCount += Values.estimateRowBytes(row);
             }
         } catch (Suspension _) {
             // The cause of the suspension schedules the next slice.

@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,21 @@ public interface ScanProvider {
      */
     RowSource openScan(ScanQuery query);
 
-    /** Opens the exact result of {@code query}, or returns null to have it computed from {@link #openScan}. */
-    default @Nullable RowSource openQuery(ScanQuery query) {
+    /** Returns whether {@link #openScan} yields the rows in the order of {@code query}, so that a LIMIT can stop it. */
+    default boolean isOrdered(ScanQuery query) {
+        return false;
+    }
+
+    /**
+     * Opens {@code groups} of any disjoint parts of the rows that pass the filter of {@code query}, which has no limit.
+     * Returns null if the executor must aggregate the rows itself.
+     */
+    default @Nullable RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
         return null;
+    }
+
+    /** Returns whether a join may read its inputs alternately, and reopen one with the other's keys as a filter. */
+    default boolean acceptsJoinKeyFilters() {
+        return false;
     }
 }

@@ -9,6 +9,7 @@ import io.lockstep.sql.expression.SearchableArray;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,7 +70,7 @@ final class SubqueryEvaluator implements Evaluator {
                         SqlState.CARDINALITY_VIOLATION,
                         "more than one row returned by a subquery used as an expression");
             }
-            memory.growOrThrow(Rows.estimateValueBytes(row[0]), "the result of a subquery");
+            memory.growOrThrow(Values.estimateValueBytes(row[0]), "the result of a subquery");
             values.add(row[0]);
         }
         if (isScalar) {

@@ -57,7 +57,7 @@ public final class ExpressionCompiler {
                         node.operator(), createEvaluators(node.left()), createEvaluators(node.right()));
             case Expression.ArrayComparison node ->
                 ComparisonEvaluators.compareWithArray(
-                        node, createEvaluator(node.left()), createEvaluator(node.array()));
+                        node, createEvaluator(node.left()), compileSearchedArray(node.array()));
             case Expression.And and -> compileConnective(and.operands(), false);
             case Expression.Or or -> compileConnective(or.operands(), true);
             case Expression.Not not -> {
@@ -158,6 +158,14 @@ public final class ExpressionCompiler {
             }
             return null;
         };
+    }
+
+    private Evaluator compileSearchedArray(Expression array) {
+        if (array instanceof Expression.Literal literal && literal.value() instanceof List<?> elements) {
+            SearchableArray constant = new SearchableArray(elements.toArray());
+            return (_, _) -> constant;
+        }
+        return createEvaluator(array);
     }
 
     private Evaluator compileArray(Expression.ArrayConstructor node) {

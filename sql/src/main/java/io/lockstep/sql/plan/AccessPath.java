@@ -47,6 +47,11 @@ public record AccessPath(
         return prefix.size() == keys.size() && prefix.stream().noneMatch(KeyValue::isList);
     }
 
+    /** Returns whether each range is exactly one key. */
+    public boolean hasWholeKeys() {
+        return !keys.isEmpty() && prefix.size() == keys.size();
+    }
+
     public boolean hasResidual() {
         return !residual.equals(Expressions.TRUE);
     }

@@ -8,14 +8,14 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Moves each conjunct of each filter as close to the scans as its meaning allows. */
-final class FilterPushdown {
+public final class FilterPushdown {
     /** Substituting through many projections could otherwise grow a conjunct exponentially. */
     private static final int MAX_SUBSTITUTED_NODE_COUNT = 200;
 
     private FilterPushdown() {}
 
     /** Returns a plan equivalent to {@code plan} filtered by {@code conjuncts}. */
-    static Plan push(Plan plan, List<Expression> conjuncts) {
+    public static Plan push(Plan plan, List<Expression> conjuncts) {
         return switch (plan) {
             case Plan.Filter filter -> {
                 List<Expression> all = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));

@@ -37,6 +37,11 @@ public record ScanQuery(
         return !Expressions.containsSubquery(expression) && !Expressions.usesSession(expression);
     }
 
+    /** Returns whether two evaluations of the filter or of an output may differ for one row. */
+    public boolean isVolatile() {
+        return Expressions.isVolatile(filter) || outputs.stream().anyMatch(Expressions::isVolatile);
+    }
+
     /** Returns how to read this query from rows stored in the order {@code keys}. */
     public AccessPath getAccessPath(List<SortKey> keys) {
         return AccessPath.analyze(keys, filter, order);

@@ -71,4 +71,27 @@ public final class Values {
         }
         return Integer.compare(left.size(), right.size());
     }
+
+    /** Estimates the heap size of {@code row}. */
+    public static long estimateRowBytes(@Nullable Object[] row) {
+        long byteCount = 16;
+        for (Object value : row) {
+            byteCount += estimateValueBytes(value);
+        }
+        return byteCount;
+    }
+
+    /** Estimates the heap size of {@code value} and a reference to it. */
+    public static long estimateValueBytes(@Nullable Object value) {
+        if (value == null || value instanceof Long) {
+            return 24;
+        }
+        if (value instanceof String text) {
+            return 48L + text.length();
+        }
+        if (value instanceof byte[] bytes) {
+            return 24L + bytes.length;
+        }
+        return value instanceof List<?> elements ? estimateRowBytes(elements.toArray()) : 48;
+    }
 }

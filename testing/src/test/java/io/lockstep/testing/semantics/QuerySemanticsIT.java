@@ -22,6 +22,11 @@ class QuerySemanticsIT {
             INSERT INTO items SELECT n, nullif(n * 7 % 53, 5), nullif(n * n % 23, 4), n / 7.0 FROM generate_series(1, 2000) n
             ALTER TABLE items ADD COLUMN label text DEFAULT 'none'
             UPDATE items SET label = nullif('label ' || id % 5, 'label 3') WHERE id % 3 = 0
+            CREATE TABLE events (day integer, n bigint, note text, PRIMARY KEY (day, n))
+            INSERT INTO events SELECT n % 3, n, md5(n::text) FROM generate_series(1, 30000) n
+            CREATE MATERIALIZED VIEW event_notes AS SELECT n, note FROM events
+            CREATE MATERIALIZED VIEW owned_items AS SELECT i.* FROM items i LEFT JOIN owners o ON o.id = i.owner_id
+            CREATE INDEX ON owned_items (owner_id, id)
             """;
 
     @Test

@@ -9,12 +9,14 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.function.PortableContext;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.RowCursor;
 import io.lockstep.view.table.SortedTable;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Produces one bounded page of a read. It owns the buffers of one reader, and runs inside that reader's epoch guard. */
@@ -50,6 +52,7 @@ final class PageScanner {
     Page scan(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         remainingOffset = request.offset();
         remainingLimit = request.limit();
+        rowEncoder.setContext(Objects.requireNonNullElse(request.context(), PortableContext.NONE));
         rowCount = 0;
         entryCount = 0;
         entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : MAX_PAGE_ENTRIES;
@@ -95,7 +98,9 @@ final class PageScanner {
     /** Returns false if the range is exhausted. */
     private boolean fillBatch(ReadProgram program, long cut) {
         batch.reset(program);
-        long targetSize = Math.min(RowBatch.CAPACITY, LongMath.saturatedAdd(remainingOffset, remainingLimit));
+        long targetSize = program.filter != null
+                ? RowBatch.CAPACITY
+                : Math.min(RowBatch.CAPACITY, LongMath.saturatedAdd(remainingOffset, remainingLimit));
         while (batch.size() < targetSize && entryCount < entryLimit) {
             if (!cursor.next()) {
                 return false;
@@ -112,6 +117,9 @@ final class PageScanner {
     /** Returns false if the page is full. {@link #remainingOffset} is then the number of copies already consumed. */
     private boolean writeCopies(ReadProgram program, int row, ByteWriter output) {
         long weight = batch.getWeight(row);
+        if (weight == 0 || !rowEncoder.acceptsRow(program, row)) {
+            return true;
+        }
         long copy = Math.min(remainingOffset, weight);
         remainingOffset -= copy;
         for (; copy < weight && remainingLimit > 0; copy++) {
@@ -136,7 +144,15 @@ final class PageScanner {
         byte[] from = request.isReverse() ? request.from() : boundary;
         byte[] to = request.isReverse() ? boundary : request.to();
         return new ReadRequest(
-                request.partition(), from, to, request.isReverse(), remainingOffset, remainingLimit, cut, true);
+                request.partition(),
+                from,
+                to,
+                request.isReverse(),
+                remainingOffset,
+                remainingLimit,
+                cut,
+                true,
+                request.context());
     }
 
     private void checkErrorsThroughRow(IndexTables tables, ReadRequest request, long cut, int row) {

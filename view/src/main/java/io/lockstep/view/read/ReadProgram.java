@@ -39,6 +39,7 @@ final class ReadProgram {
     final int columnCount;
     final int sourceCount;
     final int combinedWidth;
+    final @Nullable Computation filter;
     final Join[] joins;
     final Segment[] segments;
     private final IndexLayout layout;
@@ -46,18 +47,19 @@ final class ReadProgram {
     ReadProgram(IndexLayout layout, ReadShape shape) {
         this.layout = layout;
         encoding = shape.encoding();
-        columnCount = shape.columns().size();
+        columnCount = shape.outputs().size();
         sourceCount = layout.lookups().size() + 1;
         combinedWidth = layout.getLookupOffset(layout.lookups().size());
-        List<Expression> outputs =
-                shape.columns().stream().map(layout.outputs()::get).toList();
-        joins = compileJoins(outputs);
+        List<Expression> outputs = shape.outputs().stream()
+                .map(output -> Expressions.substituteColumns(output, layout.outputs()))
+                .toList();
+        Expression predicate = Expressions.substituteColumns(shape.filter(), layout.outputs());
+        filter = predicate.equals(Expressions.TRUE) ? null : compileComputation(predicate);
+        joins = compileJoins(Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs));
         segments = compileSegments(outputs);
     }
 
-    private Join[] compileJoins(List<Expression> outputs) {
-        BitSet neededColumns = new BitSet();
-        outputs.forEach(output -> neededColumns.or(Expressions.getReferencedColumns(output)));
+    private Join[] compileJoins(BitSet neededColumns) {
         List<Integer> lookupIndexes = new ArrayList<>();
         for (int i = layout.lookups().size() - 1; i >= 0; i--) {
             IndexLayout.Lookup lookup = layout.lookups().get(i);
@@ -101,17 +103,21 @@ final class ReadProgram {
         if (first instanceof Expression.Column) {
             return new Segment(findField(first), null, encoder);
         }
-        int[] columns = Expressions.getReferencedColumns(first).stream().toArray();
-        var computation = new Computation(
-                ExpressionCompiler.compile(first),
-                columns,
-                Arrays.stream(columns).mapToObj(this::locateColumn).toArray(Field[]::new));
+
         return new Segment(
                 first instanceof Expression.Coalesce coalesce
                         ? findField(coalesce.operands().getFirst())
                         : null,
-                computation,
+                compileComputation(first),
                 encoder);
+    }
+
+    private Computation compileComputation(Expression expression) {
+        int[] columns = Expressions.getReferencedColumns(expression).stream().toArray();
+        return new Computation(
+                ExpressionCompiler.compile(expression),
+                columns,
+                Arrays.stream(columns).mapToObj(this::locateColumn).toArray(Field[]::new));
     }
 
     private static boolean areConsecutive(@Nullable Field left, @Nullable Field right) {

@@ -2,6 +2,7 @@ package io.lockstep.protocol.view.client;
 
 import io.lockstep.protocol.view.ReadRequest;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** A request together with its encoded {@code ReadShape}. */
 record ViewQuery(long dataflowId, byte[] shape, ReadRequest request) {
@@ -14,6 +15,7 @@ record ViewQuery(long dataflowId, byte[] shape, ReadRequest request) {
                 && request.isReverse() == right.isReverse()
                 && request.offset() == right.offset()
                 && request.limit() == right.limit()
+                && Objects.equals(request.context(), right.context())
                 && Arrays.equals(shape, other.shape);
     }
 }

@@ -1,0 +1,95 @@
+package io.lockstep.protocol.shard;
+
+import com.google.common.math.LongMath;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.executor.ColumnDecoder;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.PortableContext;
+import io.lockstep.sql.plan.AccessPath;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.ScanFragment;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.storage.RowCodec;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the table scans of one execution at one cut: which key ranges to read, and what the shards compute before they
+ * send rows. The caller pins the cut.
+ *
+ * @param shardFilter accepts the ids of the shards to read
+ */
+public record TableScans(
+        ShardScanner scanner, Cut cut, PortableContext context, IntPredicate shardFilter, Prefetch prefetch) {
+    /** Beyond this limit, the first rows of each page are most of its rows. */
+    private static final int MAX_TOP_ROWS = 2048;
+
+    /** How many full pages are requested or buffered at a time, and how many stored bytes each covers. */
+    public record Prefetch(int pageCount, int pageBytes) {
+        /** Keeps many nodes busy. */
+        public static final Prefetch CLUSTER = new Prefetch(8, 1 << 20);
+
+        /** Keeps one event loop supplied from its own node. */
+        public static final Prefetch LOCAL = new Prefetch(2, 1 << 20);
+
+        /** Occupies a core for only a fraction of a millisecond at a time. */
+        public static final Prefetch MINIMAL = new Prefetch(1, 64 << 10);
+    }
+
+    /** See {@link ScanProvider#openScan}. */
+    public RowSource openScan(ScanQuery query) {
+        Table table = getTable(query);
+        AccessPath path = query.getAccessPath(table.getPrimaryKeyOrder());
+        List<Integer> columns = listReferencedColumns(query);
+        Object[] missingValues = table.columns().stream()
+                .limit(columns.isEmpty() ? 0 : columns.getLast() + 1)
+                .map(TableColumn::missingValue)
+                .toArray();
+        ColumnDecoder decoder = new ColumnDecoder(columns, missingValues);
+        if (path.hasWholeKeys() || Expressions.isVolatile(path.residual())) {
+            return new TableRowSource(this, table, path, null, decoder::decodeRow);
+        }
+        long rowLimit =
+                LongMath.saturatedAdd(evaluateCount(query.limit(), Long.MAX_VALUE), evaluateCount(query.offset(), 0));
+        ScanFragment.Reduction reduction = path.needsSort() && rowLimit <= MAX_TOP_ROWS
+                ? new ScanFragment.TopRows(query.order(), rowLimit)
+                : new ScanFragment.FirstRows(columns, path.needsSort() ? Long.MAX_VALUE : rowLimit);
+        return new TableRowSource(
+                this, table, path, ScanFragment.create(table, path.residual(), reduction, context), decoder::decodeRow);
+    }
+
+    /** See {@link ScanProvider#openPartialAggregate}. */
+    public RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
+        Table table = getTable(query);
+        AccessPath path = query.getAccessPath(table.getPrimaryKeyOrder());
+        return new TableRowSource(
+                this, table, path, ScanFragment.create(table, path.residual(), groups, context), RowCodec::decode);
+    }
+
+    private static Table getTable(ScanQuery query) {
+        return ((Plan.TableScan) query.scan()).table();
+    }
+
+    private static List<Integer> listReferencedColumns(ScanQuery query) {
+        BitSet columns =
+                Expressions.addReferencedColumns(Expressions.getReferencedColumns(query.filter()), query.outputs());
+        query.order().forEach(key -> columns.set(key.column()));
+        return columns.stream().boxed().toList();
+    }
+
+    private long evaluateCount(@Nullable Expression count, long defaultValue) {
+        if (count != null && Expressions.isVolatile(count)) {
+            return Long.MAX_VALUE;
+        }
+        return count != null && ExpressionCompiler.compile(count).evaluate(new Object[0], context) instanceof Long value
+                ? value
+                : defaultValue;
+    }
+}

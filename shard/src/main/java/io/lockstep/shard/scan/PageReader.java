@@ -1,0 +1,139 @@
+package io.lockstep.shard.scan;
+
+import io.lockstep.protocol.shard.ScanPage;
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.state.OverlayScan;
+import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.executor.FragmentExecution;
+import io.lockstep.storage.StateSnapshot;
+import io.lockstep.storage.StorageException;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of a table from a snapshot and the before images that replace its rows. It blocks. */
+final class PageReader implements StateSnapshot.ValueVisitor {
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+
+    private final StateSnapshot snapshot;
+    private final NavigableMap<byte[], Optional<byte[]>> beforeImages;
+    private final ScanRequest request;
+    private final boolean isBackward;
+    private final int maxBytes;
+    private final ByteWriter rows = new ByteWriter();
+    private @Nullable FragmentExecution fragment;
+    private int rowCount;
+    private int scannedBytes;
+
+    /** The storage key of the first row that did not fit. */
+    private byte @Nullable [] unreadKey;
+
+    PageReader(StateSnapshot snapshot, NavigableMap<byte[], Optional<byte[]>> beforeImages, ScanRequest request) {
+        this.snapshot = snapshot;
+        this.beforeImages = beforeImages;
+        this.request = request;
+        this.isBackward = request.access() == ScanRequest.Access.BACKWARD;
+        this.maxBytes = Math.clamp(request.maxBytes(), 1, MAX_PAGE_BYTES);
+    }
+
+    Message readPage() {
+        try {
+            fragment = request.fragment() == null ? null : new FragmentExecution(request.fragment());
+            if (request.access() == ScanRequest.Access.ONE_KEY) {
+                readRow();
+            } else {
+                scanRows();
+            }
+            byte[] nextKey = getNextKey();
+            return fragment == null
+                    ? new ScanPage(rows.toByteArray(), rowCount, nextKey)
+                    : new ScanPage(fragment.finishPage(), fragment.getOutputRowCount(), nextKey);
+        } catch (StorageException e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            return new ShardMessage.ScanFailure(
+                    SqlException.convertFailure(e, "scan of shard " + request.shardId() + " failed"));
+        }
+    }
+
+    private void readRow() {
+        byte[] key = toStorageKey(request.fromKey());
+        byte[] row = beforeImages.containsKey(key) ? beforeImages.get(key).orElse(null) : snapshot.get(key);
+        if (row != null) {
+            visit(row, row.length);
+        }
+    }
+
+    /** Reading keys doubles the cost of a scan, so it merges by key only from the first before image on. */
+    private void scanRows() {
+        byte[] from = toStorageKey(request.fromKey());
+        byte[] to = toStorageKey(request.toKey());
+        byte[] imageKey = isBackward ? beforeImages.lowerKey(to) : beforeImages.ceilingKey(from);
+        if (imageKey == null
+                || Arrays.compareUnsigned(imageKey, from) < 0
+                || Arrays.compareUnsigned(imageKey, to) >= 0) {
+            scanSnapshot(from, to);
+        } else if (isBackward) {
+            scanSnapshot(getSuccessor(imageKey), to);
+            mergeBeforeImages(from, getSuccessor(imageKey));
+        } else {
+            scanSnapshot(from, imageKey);
+            mergeBeforeImages(imageKey, to);
+        }
+    }
+
+    private void scanSnapshot(byte[] from, byte[] to) {
+        unreadKey = snapshot.scanValues(from, to, isBackward, request.isSmall(), this);
+    }
+
+    private void mergeBeforeImages(byte[] from, byte[] to) {
+        if (unreadKey == null) {
+            OverlayScan.run(
+                    snapshot::scan, beforeImages, image -> image.orElse(null), from, to, isBackward, (key, row) -> {
+                        unreadKey = visit(row, row.length) ? null : key;
+                        return unreadKey == null;
+                    });
+        }
+    }
+
+    @Override
+    public boolean visit(byte[] buffer, int length) {
+        if (isFull()) {
+            return false;
+        }
+        scannedBytes += 1 + length;
+        if (fragment != null) {
+            fragment.addRow(buffer, length);
+        } else {
+            rows.writeVarInt(length);
+            rows.writeBytes(buffer, 0, length);
+            rowCount++;
+        }
+        return true;
+    }
+
+    private boolean isFull() {
+        return scannedBytes >= maxBytes || (fragment != null && fragment.isFull());
+    }
+
+    private byte[] toStorageKey(byte[] primaryKey) {
+        return StorageKeys.forRow(request.shardId(), request.storageId(), primaryKey);
+    }
+
+    private byte @Nullable [] getNextKey() {
+        if (unreadKey == null) {
+            return null;
+        }
+        byte[] primaryKey = Arrays.copyOfRange(unreadKey, StorageKeys.TABLE_PREFIX_BYTES, unreadKey.length);
+        return isBackward ? getSuccessor(primaryKey) : primaryKey;
+    }
+
+    private static byte[] getSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+}

@@ -1,0 +1,125 @@
+package io.lockstep.sql.executor;
+
+import com.google.common.math.LongMath;
+import io.lockstep.sql.expression.ComparisonOperator;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.FilterPushdown;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses how to read the inputs of a join while it runs, since there are no statistics. If one input turns out to be
+ * small, its keys become a filter on the other, whose scans can then read key ranges instead of a whole relation.
+ */
+final class AdaptiveJoinOperator implements Operator {
+    /** Lists on several key columns multiply into key ranges. */
+    private static final int MAX_KEY_COMBINATIONS = 10_000;
+
+    private final Plan.Join plan;
+    private final InputFactory inputs;
+    private final BinaryOperator<Operator> joiner;
+    private final PrefetchOperator left;
+    private @Nullable PrefetchOperator right;
+    private @Nullable Operator output;
+
+    /** Creates an operator whose rows have the columns of {@code input}, followed by {@code keys}. */
+    @FunctionalInterface
+    interface InputFactory {
+        Operator createInput(Plan input, List<Expression> keys);
+    }
+
+    AdaptiveJoinOperator(Plan.Join plan, InputFactory inputs, BinaryOperator<Operator> joiner) {
+        this.plan = plan;
+        this.inputs = inputs;
+        this.joiner = joiner;
+        this.left = new PrefetchOperator(inputs.createInput(plan.left(), plan.leftKeys()));
+    }
+
+    static boolean isApplicable(Plan.Join plan) {
+        return plan.kind() != Plan.JoinKind.FULL
+                && !plan.leftKeys().isEmpty()
+                && !Plans.getScans(plan).stream().allMatch(Plan.SystemScan.class::isInstance);
+    }
+
+    @Override
+    public Object @Nullable [] nextRow() {
+        if (output == null) {
+            output = createJoin();
+        }
+        return output.nextRow();
+    }
+
+    private Operator createJoin() {
+        if (left.prefetchAll()) {
+            return joiner.apply(left, createFilteredInput(plan.right(), plan.rightKeys(), left, plan.left()));
+        }
+        if (right == null) {
+            right = new PrefetchOperator(inputs.createInput(plan.right(), plan.rightKeys()));
+        }
+        if (plan.kind() == Plan.JoinKind.INNER && right.prefetchAll() && isRepeatable(plan.left())) {
+            left.close();
+            return joiner.apply(createFilteredInput(plan.left(), plan.leftKeys(), right, plan.right()), right);
+        }
+        return joiner.apply(left, right);
+    }
+
+    /** Returns whether starting {@code input} again costs little and has no side effect. */
+    private static boolean isRepeatable(Plan input) {
+        ScanQuery query = ScanQuery.match(input);
+        return query != null && query.order().isEmpty() && !query.isVolatile();
+    }
+
+    private Operator createFilteredInput(
+            Plan input, List<Expression> keys, PrefetchOperator otherRows, Plan otherInput) {
+        int firstKeyColumn = otherInput.types().size();
+        List<Expression> conjuncts = new ArrayList<>();
+        long combinationCount = countListCombinations(input);
+        for (int i = 0; i < keys.size(); i++) {
+            SqlType type = keys.get(i).type();
+            List<?> values = otherRows.collectValues(firstKeyColumn + i);
+            if (keys.get(i) instanceof Expression.Column
+                    && type.hasCanonicalValues()
+                    && !type.isArray()
+                    && combinationCount * values.size() <= MAX_KEY_COMBINATIONS) {
+                combinationCount *= values.size();
+                conjuncts.add(new Expression.ArrayComparison(
+                        ComparisonOperator.EQUAL,
+                        keys.get(i),
+                        new Expression.Literal(values, type.arrayType()),
+                        false));
+            }
+        }
+        return inputs.createInput(FilterPushdown.push(input, conjuncts), keys);
+    }
+
+    /** Multiplies the lengths of the IN lists that {@code input} already has. An unknown length counts as the limit. */
+    private static long countListCombinations(Plan input) {
+        List<Long> lengths = new ArrayList<>();
+        Consumer<Expression> collector = node -> {
+            if (node instanceof Expression.ArrayComparison comparison) {
+                lengths.add(
+                        comparison.array() instanceof Expression.ArrayConstructor list
+                                ? (long) list.elements().size()
+                                : MAX_KEY_COMBINATIONS);
+            }
+        };
+        Plans.forEachNode(
+                input, node -> Plans.getExpressions(node).forEach(root -> Expressions.forEachNode(root, collector)));
+        return Math.min(MAX_KEY_COMBINATIONS, lengths.stream().reduce(1L, LongMath::saturatedMultiply));
+    }
+
+    @Override
+    public void close() {
+        Stream.of(left, right, output).filter(Objects::nonNull).forEach(Operator::close);
+    }
+}
