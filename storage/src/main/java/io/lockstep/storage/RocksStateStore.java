@@ -269,10 +269,11 @@ final class RocksStateStore implements StateStore {
         public byte @Nullable [] scanValues(
                 byte[] from, byte[] to, boolean reverse, boolean fillsCache, ValueVisitor visitor) {
             ValueCopier copier = new ValueCopier(visitor);
-            return this.<byte @Nullable []>callPinned(() -> {
+            callPinned(() -> {
                 iterateRange(snapshot, from, to, reverse, fillsCache, copier);
-                return copier.refusedKey;
+                return true;
             });
+            return copier.refusedKey;
         }
 
         private <T extends @Nullable Object> T callPinned(NativeCall<T> call) {

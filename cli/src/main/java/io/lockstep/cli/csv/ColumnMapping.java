@@ -37,7 +37,7 @@ record ColumnMapping(Table table, List<Integer> columnByField) {
         // While a column of the table is absent, an unknown name may be a misspelling of it.
         checkArgument(
                 extraNames.isEmpty() || mapping.listAbsentColumns().isEmpty() || ignoresExtraColumns,
-                "line %s: table %s has no columns %s; rename them or pass --ignore-extra-columns",
+                "line %s: table %s has no columns %s; rename them or pass --ignore-extra-columns, or pass --no-header if this line is data",
                 header.lineNumber(),
                 table.name(),
                 extraNames);

@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -28,14 +31,49 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
     /** A record and the line on which it starts. An empty field without quotes is null. */
     record Row(long lineNumber, @Nullable String[] fields) {
         boolean isBlank() {
-            return Arrays.stream(fields).allMatch(field -> field == null || field.isBlank());
+            return Arrays.stream(fields).allMatch(Row::isBlankField);
+        }
+
+        static boolean isBlankField(@Nullable String field) {
+            return field == null || field.isBlank();
         }
     }
 
-    /** Finds the delimiter and the header: the first row, under any delimiter, that has the most column names. */
-    static CsvFile inspect(Path path, Charset charset, Predicate<String> isColumnName) throws IOException {
-        CsvFile best = null;
-        long bestMatchCount = 0;
+    /** Finds the header: the first row, under any delimiter, that has the most column names. Returns null if none has any. */
+    static @Nullable CsvFile findHeader(Path path, Charset charset, Predicate<String> isColumnName) throws IOException {
+        ToLongFunction<CsvFile> nameCounter =
+                file -> Arrays.stream(file.header().fields())
+                        .filter(Objects::nonNull)
+                        .filter(isColumnName)
+                        .count();
+        return listCandidates(path, charset).stream()
+                .filter(file -> nameCounter.applyAsLong(file) > 0)
+                .max(Comparator.comparingLong(nameCounter))
+                .orElse(null);
+    }
+
+    /** Finds the delimiter of a file without a header, whose rows have the fields {@code columnNames} in that order. */
+    static CsvFile assumeHeader(Path path, Charset charset, List<String> columnNames) throws IOException {
+        // A comma also occurs within values, so any other delimiter that fits is preferred.
+        CsvFile best = listCandidates(path, charset).reversed().stream()
+                .filter(file -> file.header().fields().length >= columnNames.size())
+                .filter(file -> Arrays.stream(file.header().fields())
+                        .skip(columnNames.size())
+                        .allMatch(Row::isBlankField))
+                .min(Comparator.comparingLong(file -> file.header().lineNumber()))
+                .orElse(null);
+        checkArgument(
+                best != null,
+                "%s has no header that names a column of the table, and none of its first %s rows has exactly the fields %s",
+                path,
+                MAX_HEADER_ROW,
+                columnNames);
+        return new CsvFile(path, charset, best.format(), new Row(0, columnNames.toArray(String[]::new)));
+    }
+
+    /** Returns the file with each of its first rows as the header, under each delimiter. */
+    private static List<CsvFile> listCandidates(Path path, Charset charset) throws IOException {
+        List<CsvFile> candidates = new ArrayList<>();
         for (String delimiter : DELIMITERS) {
             CSVFormat format = CSVFormat.RFC4180
                     .builder()
@@ -43,34 +81,18 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
                     .setQuoteMode(QuoteMode.ALL_NON_NULL)
                     .get();
             // Under a wrong delimiter, quotes appear to be misplaced.
-            try (Stream<Row> rows = readAllRows(
-                    path,
-                    charset,
-                    format.builder().setTrailingData(true).setLenientEof(true).get())) {
+            CSVFormat lenientFormat =
+                    format.builder().setTrailingData(true).setLenientEof(true).get();
+            try (Stream<Row> rows = readAllRows(path, charset, lenientFormat)) {
                 for (Row row : rows.limit(MAX_HEADER_ROW).toList()) {
-                    long matchCount = Arrays.stream(row.fields())
-                            .filter(Objects::nonNull)
-                            .filter(isColumnName)
-                            .count();
-                    if (matchCount > bestMatchCount) {
-                        bestMatchCount = matchCount;
-                        best = new CsvFile(
-                                path,
-                                charset,
-                                format.builder()
-                                        .setIgnoreSurroundingSpaces(isPadded(row))
-                                        .get(),
-                                row);
-                    }
+                    CSVFormat rowFormat = format.builder()
+                            .setIgnoreSurroundingSpaces(isPadded(row))
+                            .get();
+                    candidates.add(new CsvFile(path, charset, rowFormat, row));
                 }
             }
         }
-        checkArgument(
-                best != null,
-                "%s has no header: none of its first %s rows names a column of the table",
-                path,
-                MAX_HEADER_ROW);
-        return best;
+        return candidates;
     }
 
     /** Returns whether a space follows every delimiter. */

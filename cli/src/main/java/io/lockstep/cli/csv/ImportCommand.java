@@ -12,6 +12,8 @@ import io.lockstep.cli.transfer.RowProgress;
 import io.lockstep.client.UrlOption;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.type.TypeKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -42,7 +45,10 @@ public final class ImportCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "TABLE")
     String tableName;
 
-    @Parameters(index = "1", paramLabel = "FILE", description = "A file whose header row names the columns.")
+    @Parameters(
+            index = "1",
+            paramLabel = "FILE",
+            description = "A file with a header row, or with all columns in the table's order.")
     Path path;
 
     @Option(names = "--jobs", description = "Number of connections.")
@@ -63,6 +69,11 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--ignore-extra-columns", description = "Skip the columns that the table does not have.")
     boolean ignoresExtraColumns;
 
+    @Option(
+            names = "--no-header",
+            description = "Treat every row as data, if the file does not show that it has no header.")
+    boolean hasNoHeader;
+
     @Option(names = "--skip-existing", description = "Skip the rows whose primary key the table already has.")
     boolean skipsExistingRows;
 
@@ -75,7 +86,7 @@ public final class ImportCommand implements Callable<Integer> {
         checkArgument(Files.isRegularFile(path), "%s does not exist or is not a regular file", path);
         Table table = fetchTable();
         try {
-            CsvFile file = CsvFile.inspect(path, charset, name -> ColumnMapping.findColumn(table, name) >= 0);
+            CsvFile file = inspectFile(table);
             ColumnMapping mapping = ColumnMapping.match(table, file.header(), ignoresExtraColumns);
             mapping.listIgnoredNames(file.header())
                     .forEach(name ->
@@ -103,6 +114,30 @@ public final class ImportCommand implements Callable<Integer> {
             throw new IOException(
                     "cannot read " + path + ": " + requireNonNull(e.getCause()).getMessage(), e);
         }
+    }
+
+    private CsvFile inspectFile(Table table) throws IOException {
+        CsvFile withHeader = hasNoHeader
+                ? null
+                : CsvFile.findHeader(path, charset, name -> ColumnMapping.findColumn(table, name) >= 0);
+        if (withHeader != null) {
+            return withHeader;
+        }
+        List<TableColumn> columns =
+                table.getVisibleColumns().stream().map(table.columns()::get).toList();
+        List<String> names = columns.stream().map(TableColumn::name).toList();
+        CsvFile file = CsvFile.assumeHeader(path, charset, names);
+        // In any other table, validation refuses a header with unknown names as a row of the wrong types.
+        checkArgument(
+                hasNoHeader
+                        || !columns.stream()
+                                .allMatch(column -> column.type().isString()
+                                        || column.type().is(TypeKind.BYTEA)),
+                "the first row of %s names none of the columns %s; correct the header, or pass --no-header if that row is data",
+                path,
+                names);
+        System.err.println("The file has no header; reading its fields as the columns " + names + ".");
+        return file;
     }
 
     private Table fetchTable() throws SQLException {

@@ -1,6 +1,7 @@
 package io.lockstep.cli.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,10 +76,10 @@ class CsvReadingTest {
     }
 
     private List<String> readRows(String content) throws IOException {
-        CsvFile file = CsvFile.inspect(
+        CsvFile file = requireNonNull(CsvFile.findHeader(
                 Files.writeString(directory.resolve("items.csv"), content),
                 UTF_8,
-                name -> ColumnMapping.findColumn(TABLE, name) >= 0);
+                name -> ColumnMapping.findColumn(TABLE, name) >= 0));
         ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
         RowConverter converter = new RowConverter(file, mapping, new RegionalFormat(null, null, false), ZoneOffset.UTC);
         new FileValidator(file, mapping, converter).validate(() -> {});

@@ -3,6 +3,7 @@ package io.lockstep.gateway.async;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,11 @@ public final class Cancellation {
 
     public @Nullable SqlError reason() {
         return reason;
+    }
+
+    /** Replaces another node's report of this cancellation by its reason, which that node does not know. */
+    public SqlError explainError(SqlError error) {
+        return reason != null && error.sqlState().equals(SqlState.QUERY_CANCELED) ? reason : error;
     }
 
     public void throwIfCancelled() {

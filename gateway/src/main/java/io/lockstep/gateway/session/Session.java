@@ -197,7 +197,10 @@ public final class Session {
         return token.awaitCoverage(false)
                 .thenCompose(_ -> {
                     CompletableFuture<Long> effectiveCut = new CompletableFuture<>();
-                    Cancellable build = request.apply(effectiveCut::complete, Futures.failing(effectiveCut));
+                    Cancellable build = request.apply(
+                            effectiveCut::complete,
+                            error -> effectiveCut.completeExceptionally(
+                                    new SqlException(cancellation.explainError(error))));
                     return cancellation.addListener(effectiveCut, build::cancel);
                 })
                 .thenAccept(token::addCut)

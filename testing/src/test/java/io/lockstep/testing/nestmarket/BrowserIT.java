@@ -114,9 +114,10 @@ class BrowserIT {
 
     @ParameterizedTest
     @ValueSource(strings = {"prometheus-alerts.yml", "grafana-dashboard.json"})
-    void monitoringFilesNameOnlyServedMetrics(String file) throws IOException {
+    void servesDescribedMetricsThatMonitoringFilesName(String file) throws IOException {
         assertThatThrownBy(() -> cluster.execute("SELECT 1 / 0")).isInstanceOf(SQLException.class);
         String served = Resources.toString(URI.create(httpUrl + "/metrics").toURL(), UTF_8);
+        assertThat(served.lines()).as("metrics without help text").noneMatch(line -> line.matches("# HELP \\w+ *"));
         List<String> names = Pattern.compile("(lockstep|disk|jvm|process)_\\w+")
                 .matcher(
                         Files.readString(Commands.PROJECT_ROOT.resolve("deploy").resolve(file)))

@@ -2,6 +2,7 @@ package io.lockstep.testing.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -42,6 +43,20 @@ class InterruptionIT extends TwoSessionFixture {
         assertThat(first.query(bind("SELECT balance - 100 FROM accounts WHERE id = @")))
                 .isEqualTo(acknowledgedCount.toString());
         first.execute("SET lock_timeout = '30s'", "SELECT pg_advisory_lock(1)");
+    }
+
+    @Test
+    void reportsStatementTimeoutDuringViewBuild() throws SQLException {
+        first.execute(
+                "CREATE TABLE numbers (n bigint PRIMARY KEY)",
+                "SET lockstep.atomicity = 'per_key'",
+                "INSERT INTO numbers SELECT generate_series(1, 1000)",
+                "SET statement_timeout = 50");
+
+        assertThatThrownBy(
+                        () -> first.execute(
+                                "CREATE MATERIALIZED VIEW pairs AS SELECT a.n, b.n AS m FROM numbers a JOIN numbers b ON a.n % 2 = b.n % 2"))
+                .hasMessageContaining("statement timeout");
     }
 
     private Void runClient(int seed) throws Exception {

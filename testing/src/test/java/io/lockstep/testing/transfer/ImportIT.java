@@ -71,6 +71,27 @@ class ImportIT {
     }
 
     @Test
+    void readsFileWithoutHeaderInColumnOrder() throws IOException, SQLException {
+        Path file = Files.writeString(directory.resolve("products.csv"), "30;1,5\n31;2,25\n");
+
+        assertThat(runImport("products", file).requireSuccess()).contains("has no header", "Imported 2 rows");
+        assertThat(LatestRows.queryRow(cluster, "SELECT sum(price) FROM products WHERE id IN (30, 31)"))
+                .isEqualTo("3.75");
+    }
+
+    @Test
+    void doesNotLoadUnknownHeaderAsData() throws IOException, SQLException {
+        cluster.execute("CREATE TABLE terms (term text PRIMARY KEY, meaning text)");
+        Path file = Files.writeString(directory.resolve("terms.csv"), "Nummer,Preis\n40,1\n");
+
+        assertThat(runImport("products", file).output()).contains("has no header", "line 1, column \"id\"");
+        assertThat(runImport("terms", file).output()).contains("--no-header");
+        assertThat(Commands.runLockstep("import", "--no-header", "--url", cluster.getUrl(0), "terms", file.toString())
+                        .requireSuccess())
+                .contains("Imported 2 rows");
+    }
+
+    @Test
     void skipExistingKeepsExistingRows() throws IOException, SQLException {
         Path file = Files.writeString(directory.resolve("products.csv"), "id,price\n1,9\n20,9\n");
 
