@@ -36,7 +36,7 @@ public final class ControllerHost {
 
     private ControllerHost(
             NodeRuntime runtime,
-            ReplicationHost replication,
+            List<ReplicationHost> replicationHosts,
             ClusterBootstrap bootstrap,
             NodeDescriptor descriptor,
             Consumer<ControllerHost> onJoined)
@@ -46,10 +46,11 @@ public final class ControllerHost {
             throw new IOException("the data directory belongs to node %d, not node %d"
                     .formatted(identity.nodeId(), runtime.nodeId()));
         }
+        ReplicationHost replication = replicationHosts.getFirst();
         this.runtime = runtime;
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
         this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap);
-        this.member = new ClusterMember(runtime, replication, descriptor, bootstrap.seedIds(), identity, () -> {
+        this.member = new ClusterMember(runtime, replicationHosts, descriptor, bootstrap.seedIds(), identity, () -> {
             replica.onNodeJoined();
 
             followPlacement();
@@ -70,16 +71,18 @@ public final class ControllerHost {
     /**
      * Starts to join the cluster. Once the first metadata and cut have arrived, {@code onJoined} runs on lane 0 and
      * creates the node's other roles. Thread-safe.
+     *
+     * @param replicationHosts one per shard lane; the first also runs the controller's group
      */
     public static void start(
             NodeRuntime runtime,
-            ReplicationHost replication,
+            List<ReplicationHost> replicationHosts,
             ClusterBootstrap bootstrap,
             NodeDescriptor descriptor,
             Consumer<ControllerHost> onJoined) {
         runtime.loop(Service.CONTROLLER.lane()).execute(() -> {
             try {
-                new ControllerHost(runtime, replication, bootstrap, descriptor, onJoined);
+                new ControllerHost(runtime, replicationHosts, bootstrap, descriptor, onJoined);
             } catch (IOException e) {
                 runtime.halt(e);
             }

@@ -122,8 +122,8 @@ final class ControllerCluster {
         NodeDescriptor descriptor =
                 new NodeDescriptor(nodeId, rolesByNodeId.apply(nodeId), "zone" + nodeId % 3, address, address, address);
         ReplicationHost replication =
-                RaftHost.open(runtime, Service.REPLICATION.addressOn(nodeId).endpointId(), options);
-        ControllerHost.start(runtime, replication, nodeBootstrap, descriptor, host -> {
+                RaftHost.open(runtime, Service.REPLICATION.addressOn(nodeId), options, (_, _) -> 0);
+        ControllerHost.start(runtime, List.of(replication), nodeBootstrap, descriptor, host -> {
             ClusterView view = host.clusterView();
             host.statusReporter().addProgressSource(() -> listProgress(nodeId, view));
             view.addCutListener(runtime.loop(0), () -> checkCut(view));

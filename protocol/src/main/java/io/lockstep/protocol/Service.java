@@ -2,7 +2,10 @@ package io.lockstep.protocol;
 
 import io.lockstep.runtime.Address;
 
-/** The well-known endpoints of a node. Services that share the write-ahead log share lane 0. */
+/**
+ * The well-known endpoints of a node. Services that share the first write-ahead log share lane 0, and each further
+ * {@link io.lockstep.protocol.cluster.ShardLane} has its own {@link #REPLICATION} and {@link #SHARD}.
+ */
 public enum Service {
     REPLICATION(0, 1),
     CONTROLLER(0, 2),

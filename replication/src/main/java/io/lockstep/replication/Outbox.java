@@ -6,34 +6,39 @@ import io.lockstep.replication.raft.RaftMessage.CopyResponse;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** Collects the messages of all groups into one {@link RaftBatch} per peer. */
+/** Collects the messages of all groups into one {@link RaftBatch} per peer host. */
 final class Outbox {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final Endpoint endpoint;
+    private final PeerLanes peerLanes;
     private final LongSupplier round;
-    private final Int2ObjectMap<PendingBatch> batches = new Int2ObjectLinkedOpenHashMap<>();
+    private final Map<Address, PendingBatch> batches = new LinkedHashMap<>();
 
     private static final class PendingBatch {
         final List<RaftMessage> messages = new ArrayList<>();
         long payloadBytes;
     }
 
-    Outbox(Endpoint endpoint, LongSupplier round) {
-        this.round = round;
+    Outbox(Endpoint endpoint, PeerLanes peerLanes, LongSupplier round) {
         this.endpoint = endpoint;
+        this.peerLanes = peerLanes;
+        this.round = round;
     }
 
     void add(int nodeId, RaftMessage message) {
-        PendingBatch batch = batches.computeIfAbsent(nodeId, _ -> new PendingBatch());
+        Address peer = new Address(
+                nodeId,
+                peerLanes.getLane(nodeId, message.groupId()),
+                endpoint.address().endpointId());
+        PendingBatch batch = batches.computeIfAbsent(peer, _ -> new PendingBatch());
         batch.messages.add(message);
-
         batch.payloadBytes += switch (message) {
             case Append append -> sumPayloadBytes(append.entries());
             case CopyResponse response -> sumPayloadBytes(response.entries());
@@ -41,8 +46,8 @@ final class Outbox {
             default -> 0;
         };
         if (batch.payloadBytes >= MAX_BATCH_BYTES) {
-            batches.remove(nodeId);
-            sendBatch(nodeId, batch);
+            batches.remove(peer);
+            sendBatch(peer, batch);
         }
     }
 
@@ -51,10 +56,8 @@ final class Outbox {
         batches.clear();
     }
 
-    private void sendBatch(int nodeId, PendingBatch batch) {
-        Address own = endpoint.address();
-        endpoint.send(
-                new Address(nodeId, own.lane(), own.endpointId()), new RaftBatch(batch.messages, round.getAsLong()));
+    private void sendBatch(Address peer, PendingBatch batch) {
+        endpoint.send(peer, new RaftBatch(batch.messages, round.getAsLong()));
     }
 
     private static long sumPayloadBytes(List<LogEntry> entries) {

@@ -25,15 +25,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs all Raft groups of a node on lane 0. Events only mark a group as changed; one pass at the end of the loop
+ * Runs the Raft groups of one lane. Events only mark a group as changed; one pass at the end of the loop
  * iteration then applies entries, sends one message to each peer and starts one fsync.
  */
 public final class RaftHost implements ReplicationHost {
     private static final Logger LOG = LoggerFactory.getLogger(RaftHost.class);
-    private static final int LANE = 0;
+
     private static final int MAX_CONCURRENT_SNAPSHOT_INSTALLS = 4;
 
-    private final int nodeId;
+    private final Address address;
     private final EventLoop loop;
     private final ReplicationOptions options;
     private final WriteAheadLog wal;
@@ -48,31 +48,30 @@ public final class RaftHost implements ReplicationHost {
     private boolean passScheduled;
     private @Nullable Cancellable passTimer;
     private long passTimerNanos;
-    private boolean recoveryFinished;
+    private volatile boolean recoveryFinished;
     private volatile boolean caughtUp = true;
 
-    private RaftHost(NodeRuntime runtime, long endpointId, ReplicationOptions options, WriteAheadLog wal) {
-        this.nodeId = runtime.nodeId();
-        this.loop = runtime.loop(LANE);
+    private RaftHost(NodeRuntime runtime, Address address, ReplicationOptions options, PeerLanes peerLanes) {
+        this.address = address;
+        this.loop = runtime.loop(address.lane());
         this.options = options;
-        this.wal = wal;
+        this.wal = WriteAheadLog.open(runtime, address.lane(), options);
         this.pacer = new RoundPacer(loop.nowNanos());
-        this.outbox = new Outbox(
-                runtime.network().bind(new Address(nodeId, LANE, endpointId), this::onMessage), pacer::round);
+        this.outbox = new Outbox(runtime.network().bind(address, this::onMessage), peerLanes, pacer::round);
     }
 
     /**
-     * Replays the write-ahead log, which blocks, and binds {@code endpointId} on lane 0.
+     * Replays the write-ahead log, which blocks, and binds {@code address}. Call it before the loops run.
      *
      * @throws UncheckedIOException if the log cannot be read
      */
-    public static RaftHost open(NodeRuntime runtime, long endpointId, ReplicationOptions options) {
+    public static RaftHost open(NodeRuntime runtime, Address address, ReplicationOptions options, PeerLanes peerLanes) {
         if (options.acceptDataLoss()) {
             LOG.error(
                     "UNSAFE: accepting the loss of acknowledged writes, and removing nodes {} from every group",
                     options.lostNodeIds());
         }
-        RaftHost host = new RaftHost(runtime, endpointId, options, WriteAheadLog.open(runtime, options));
+        RaftHost host = new RaftHost(runtime, address, options, peerLanes);
         host.wal.setIdleListener(host::schedulePass);
         host.loop.execute(host::tick);
         return host;
@@ -84,7 +83,7 @@ public final class RaftHost implements ReplicationHost {
         checkState(!groups.containsKey(groupId), "group %s is already added", groupId);
         HostedGroup group = new HostedGroup(this, wal.openGroup(groupId), knownVoters, appliedPosition, stateMachine);
         groups.put(groupId, group);
-        if (recoveryFinished && !knownVoters.contains(nodeId)) {
+        if (recoveryFinished && !knownVoters.contains(nodeId())) {
             joiningGroupIds.add(groupId);
         } else {
             caughtUp = false;
@@ -159,8 +158,13 @@ public final class RaftHost implements ReplicationHost {
         schedulePass();
     }
 
+    @Override
+    public int lane() {
+        return address.lane();
+    }
+
     int nodeId() {
-        return nodeId;
+        return address.nodeId();
     }
 
     RandomGenerator random() {

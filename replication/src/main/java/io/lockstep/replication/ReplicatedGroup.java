@@ -3,7 +3,7 @@ package io.lockstep.replication;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** This node's replica of one Raft group. Call it on lane 0; calls from state machine callbacks are allowed. */
+/** This node's replica of one Raft group. Call it on its host's lane; calls from state machine callbacks are allowed. */
 public interface ReplicatedGroup {
     int NO_LEADER = -1;
 

@@ -3,8 +3,11 @@ package io.lockstep.replication;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of one node, which share a write-ahead log. Call it on lane 0, except where noted. */
+/** The replicas on one lane of a node, which share a write-ahead log. Call it on that lane, except where noted. */
 public interface ReplicationHost {
+    /** Thread-safe. */
+    int lane();
+
     /**
      * Starts this node's replica of a group, from its stored log if there is one. No callback runs within the call.
      *
@@ -45,6 +48,7 @@ public interface ReplicationHost {
     /**
      * Signals that every replica that an earlier process may have had has caught up. A replica that joins its group from
      * now on cannot have lost acknowledged entries, so {@link #isCaughtUp} ignores it until it first catches up.
+     * Thread-safe.
      */
     void finishRecovery();
 

@@ -43,6 +43,17 @@ public record ReplicationOptions(
                 List.of());
     }
 
+    /** Returns the options for each of {@code logCount} logs that share these sizes. */
+    public ReplicationOptions divideAmong(int logCount) {
+        return new ReplicationOptions(
+                cacheBytes / logCount,
+                segmentBytes / logCount,
+                minRetainedBytes / logCount,
+                maxRetainedBytes / logCount,
+                acceptDataLoss,
+                lostNodeIds);
+    }
+
     /**
      * Returns options under which each group continues from the best log among the surviving nodes. Writes that only
      * {@code lostNodeIds}, or only corrupt logs, held are lost although they were acknowledged.

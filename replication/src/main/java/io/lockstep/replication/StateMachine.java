@@ -1,6 +1,6 @@
 package io.lockstep.replication;
 
-/** The replicated state of one group. Every method is called on lane 0, and every callback must run there. */
+/** The replicated state of one group. Every method is called on its host's lane, and every callback must run there. */
 public interface StateMachine {
     /**
      * Applies the next committed entry. Entries without a {@linkplain LogEntry#isCommand command} are passed too, so

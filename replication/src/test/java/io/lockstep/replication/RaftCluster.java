@@ -2,6 +2,7 @@ package io.lockstep.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.runtime.Address;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
@@ -61,7 +62,7 @@ final class RaftCluster {
 
     void startHost(int nodeId) {
         SimulatedNode node = simulation.node(nodeId);
-        hosts.put(nodeId, RaftHost.open(node.start(1), 1, options));
+        hosts.put(nodeId, RaftHost.open(node.start(1), new Address(nodeId, 0, 1), options, (_, _) -> 0));
         stores.put(nodeId, node.stateStores().open("state"));
     }
 

@@ -3,6 +3,7 @@ package io.lockstep.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.system.ClusterSecret;
 import io.lockstep.runtime.system.PeerSettings;
@@ -72,7 +73,11 @@ public final class ReplicationBenchmark {
         SystemRuntime runtime = new SystemRuntime(
                 settings, 1, new SystemDisk(directory.resolve(Integer.toString(nodeId))), new SimpleMeterRegistry());
         NODE_IDS.forEach(peerId -> runtime.network().setPeerAddress(peerId, "127.0.0.1:" + (firstPort + peerId)));
-        RaftHost host = RaftHost.open(runtime, 1, ReplicationOptions.forMemoryBudget(128 << 20));
+        RaftHost host = RaftHost.open(
+                runtime,
+                new Address(runtime.nodeId(), 0, 1),
+                ReplicationOptions.forMemoryBudget(128 << 20),
+                (_, _) -> 0);
         List<ReplicatedGroup> groups = IntStream.range(0, GROUP_COUNT)
                 .mapToObj(groupId ->
                         host.addGroup(groupId, NODE_IDS, LogPosition.ZERO, new LatencyRecorder(host, groupId)))

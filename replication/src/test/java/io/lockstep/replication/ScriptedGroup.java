@@ -209,7 +209,7 @@ final class ScriptedGroup {
 
         Replica(int nodeId) {
             this.nodeId = nodeId;
-            wal = WriteAheadLog.open(simulation.node(nodeId).start(1), ReplicationOptions.forMemoryBudget(4 << 20));
+            wal = WriteAheadLog.open(simulation.node(nodeId).start(1), 0, ReplicationOptions.forMemoryBudget(4 << 20));
             log = wal.openGroup(0);
             state = new ReplicaState(0, nodeId, voters, List.of(), log, simulation.random(), this);
             raft = new RaftReplica(state);

@@ -10,14 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Claims a data directory: only one process may use it, and only the node and the formats that wrote it. */
 final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 1;
+    private static final Pattern IDENTITY = Pattern.compile("(.*?)(?:, ([1-9][0-9]?) shard lanes)?", Pattern.DOTALL);
 
     private final FileChannel identityFile;
+    private final int shardLaneCount;
 
-    DataDirectory(Path directory, int nodeId) throws IOException {
+    /** @param newShardLaneCount takes effect only in a new directory */
+    DataDirectory(Path directory, int nodeId, int newShardLaneCount) throws IOException {
         Files.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         identityFile = FileChannel.open(
@@ -28,16 +33,25 @@ final class DataDirectory implements Closeable {
         if (identityFile.tryLock() == null) {
             throw new IOException("data directory " + directory + " is in use by another process");
         }
-        String expected = "format " + FORMAT_VERSION + ", node " + nodeId;
+        String expectedOwner = "format " + FORMAT_VERSION + ", node " + nodeId;
         // Read through the locked channel, because closing another descriptor of the file would release the lock.
-        String actual = new String(Channels.newInputStream(identityFile).readAllBytes(), UTF_8).trim();
-        if (actual.isEmpty()) {
-            identityFile.write(UTF_8.encode(expected), 0);
+        String text = new String(Channels.newInputStream(identityFile).readAllBytes(), UTF_8).trim();
+        if (text.isEmpty()) {
+            text = expectedOwner + (newShardLaneCount > 1 ? ", " + newShardLaneCount + " shard lanes" : "");
+            identityFile.write(UTF_8.encode(text), 0);
             identityFile.force(true);
-        } else if (!actual.equals(expected)) {
-            throw new IOException(
-                    "data directory " + directory + " belongs to " + actual + ", but this is " + expected);
         }
+        Matcher identity = IDENTITY.matcher(text);
+        if (!identity.matches() || !identity.group(1).equals(expectedOwner)) {
+            identityFile.close();
+            throw new IOException(
+                    "data directory " + directory + " belongs to " + text + ", but this is " + expectedOwner);
+        }
+        shardLaneCount = identity.group(2) == null ? 1 : Integer.parseInt(identity.group(2));
+    }
+
+    int shardLaneCount() {
+        return shardLaneCount;
     }
 
     @Override

@@ -5,18 +5,15 @@ import io.lockstep.controller.ClusterBootstrap;
 import io.lockstep.controller.ControllerHost;
 import io.lockstep.gateway.Gateway;
 import io.lockstep.projector.ProjectorHost;
-import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.client.RoutingViewClient;
-import io.lockstep.replication.RaftHost;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.shard.ShardHost;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
 import java.io.IOException;
@@ -31,7 +28,7 @@ public final class Node {
     private final NodeRuntime runtime;
     private final StateStoreFactory stores;
     private final NodeConfig config;
-    private final RaftHost replication;
+    private final ShardLanes shardLanes;
     private volatile @Nullable ControllerHost controller;
     private volatile @Nullable Function<Connection, ConnectionHandler> clientAcceptor;
 
@@ -39,12 +36,11 @@ public final class Node {
         this.runtime = runtime;
         this.stores = stores;
         this.config = config;
-        this.replication = RaftHost.open(
-                runtime, Service.REPLICATION.addressOn(runtime.nodeId()).endpointId(), config.replication());
+        this.shardLanes = new ShardLanes(runtime, config.descriptor().shardLaneCount(), config.replication());
     }
 
     /**
-     * Recovers from disk and starts joining the cluster. Call it on lane 0, or before the loops run.
+     * Recovers from disk and starts joining the cluster. Call it before the loops run.
      *
      * @param secretRandom the thread-safe source of salts, nonces and cancel keys
      */
@@ -61,7 +57,7 @@ public final class Node {
                 config.replication().lostNodeIds());
         ControllerHost.start(
                 runtime,
-                node.replication,
+                node.shardLanes.replicationHosts(),
                 bootstrap,
                 config.descriptor(),
                 joined -> node.startRoles(joined, secretRandom));
@@ -95,7 +91,7 @@ public final class Node {
         ClusterView cluster = joined.clusterView();
         StatusReporter reporter = joined.statusReporter();
         if (config.hasRole(Role.SHARD)) {
-            var _ = new ShardHost(runtime, replication, stores, cluster, reporter, config.getMemoryBudget(Role.SHARD));
+            shardLanes.startShards(stores, cluster, reporter, config.getMemoryBudget(Role.SHARD));
         }
         if (config.hasRole(Role.PROJECTOR)) {
             ProjectorHost projector =

@@ -24,6 +24,17 @@ public record NodeConfig(
         Catalog initialCatalog,
         long heapBytes,
         ReplicationOptions replication) {
+    NodeConfig withShardLaneCount(int count) {
+        return new NodeConfig(
+                descriptor.withShardLaneCount(count),
+                seedIds,
+                initialNodeCount,
+                initialSettings,
+                initialCatalog,
+                heapBytes,
+                replication);
+    }
+
     public boolean hasRole(Role role) {
         return descriptor.roles().contains(role);
     }

@@ -3,6 +3,7 @@ package io.lockstep.server;
 import com.google.common.base.Stopwatch;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.system.ClientEncryption;
@@ -41,12 +42,15 @@ public final class NodeProcess {
     /** With this many loops, the log and the view writer each get one that serves no clients. */
     private static final int MIN_LOOPS_FOR_DEDICATED_LANES = 6;
 
+    private static final long MIN_BYTES_PER_SHARD_LANE = 128 << 20;
+
     private NodeProcess() {}
 
     /** Runs until the process ends. */
     public static void run(ProcessConfig config) throws IOException, InterruptedException {
         Path directory = config.dataDirectory().toAbsolutePath();
-        try (var _ = new DataDirectory(directory, config.peers().nodeId())) {
+        try (DataDirectory claimed =
+                new DataDirectory(directory, config.peers().nodeId(), chooseShardLaneCount(config))) {
             Thread.ofPlatform().name("sql-warm-up").daemon().start(Analyzer::warmUp);
             Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::populate);
             PrometheusMeterRegistry metrics = createMetrics(directory);
@@ -59,7 +63,7 @@ public final class NodeProcess {
                     runtime,
                     new RocksStateStoreFactory(
                             directory.resolve("stores"), config.memory().stateStoreBytes()),
-                    config.node(),
+                    config.node().withShardLaneCount(claimed.shardLaneCount()),
                     new SecureRandom());
             runtime.start();
             runtime.listenForPeers(config.listen().peer());
@@ -95,6 +99,12 @@ public final class NodeProcess {
             return new ClientEncryption(config.clientTls(), true);
         }
         return config.listen().sql().getAddress().isLoopbackAddress() ? null : ClientEncryption.createOpportunistic();
+    }
+
+    private static int chooseShardLaneCount(ProcessConfig config) {
+        long memoryBytes = config.node().hasRole(Role.SHARD) ? config.node().getMemoryBudget(Role.SHARD) : 0;
+        return (int) Math.max(
+                1, Math.min(config.loopCount() / ShardLane.LANE_STRIDE, memoryBytes / MIN_BYTES_PER_SHARD_LANE));
     }
 
     private static List<Integer> selectClientLanes(ProcessConfig config) {

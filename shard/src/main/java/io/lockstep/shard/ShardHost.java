@@ -1,11 +1,13 @@
 package io.lockstep.shard;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
@@ -39,10 +41,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** The shard role of one node: hosts the replicas that the controller places here, and routes messages to them. */
+/** The shard role on one lane: hosts the replicas that the controller places here, and routes messages to them. */
 public final class ShardHost implements AutoCloseable {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
 
+    private final ShardLane lane;
     private final EventLoop loop;
     private final ReplicationHost replication;
     private final StatusReporter reporter;
@@ -59,18 +62,20 @@ public final class ShardHost implements AutoCloseable {
      */
     public ShardHost(
             NodeRuntime runtime,
+            ShardLane lane,
             ReplicationHost replication,
             StateStoreFactory stores,
             ClusterView cluster,
             StatusReporter reporter,
             long memoryBytes) {
-        this.loop = runtime.loop(Service.SHARD.lane());
+        this.lane = lane;
+        this.loop = runtime.loop(lane.lane());
         this.replication = replication;
         this.reporter = reporter;
-        ShardStore store = new ShardStore(runtime, stores);
+        ShardStore store = new ShardStore(runtime, lane.lane(), stores);
         StateWriter writer = new StateWriter(loop, store, memoryBytes / 8, new WriteListener());
         Endpoint endpoint = RpcEndpoint.bind(
-                        runtime.network(), Service.SHARD.addressOn(runtime.nodeId()), this::onMessage)
+                        runtime.network(), Service.SHARD.addressOn(runtime.nodeId(), lane.lane()), this::onMessage)
                 .endpoint();
         LeaderServices leaderServices =
                 new LeaderServices(runtime, endpoint, cluster, store, replication, memoryBytes * 5 / 8);
@@ -154,7 +159,13 @@ public final class ShardHost implements AutoCloseable {
         storedShardIds.addAll(context.store().listLoadedShardIds());
         for (GroupPlacement placement : metadata.shards()) {
             int shardId = placement.groupId();
-            if (placement.hostNodeIds().contains(context.nodeId())) {
+            if (!lane.includes(shardId)) {
+                checkState(
+                        !storedShardIds.contains(shardId),
+                        "%s stores shard %s, so the data directory was written with another lane count",
+                        lane,
+                        shardId);
+            } else if (placement.hostNodeIds().contains(context.nodeId())) {
                 if (!replicas.containsKey(shardId)) {
                     replicas.put(shardId, new ShardReplica(context, replication, placement));
                 }

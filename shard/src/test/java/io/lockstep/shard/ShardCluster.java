@@ -10,6 +10,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardClient;
@@ -98,12 +99,14 @@ final class ShardCluster {
         NodeRuntime runtime = simulation.node(nodeId).start();
         ReplicationHost replication = RaftHost.open(
                 runtime,
-                Service.REPLICATION.addressOn(nodeId).endpointId(),
-                ReplicationOptions.forMemoryBudget(1 << 20));
+                Service.REPLICATION.addressOn(nodeId),
+                ReplicationOptions.forMemoryBudget(1 << 20),
+                (_, _) -> 0);
         hosts.put(
                 nodeId,
                 new ShardHost(
                         runtime,
+                        ShardLane.SINGLE,
                         replication,
                         storeDecorator.apply(simulation.node(nodeId).stateStores()),
                         view,

@@ -29,10 +29,10 @@ public final class ClusterMember {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMember.class);
     private static final int JOIN_ATTEMPTS_PER_WARNING = 50;
 
-    private record Session(MutableClusterView view, ClusterFeed feed, NodeReporter reporter, GroupAgent groups) {}
+    private record Session(MutableClusterView view, ClusterFeed feed, NodeReporter reporter) {}
 
     private final NodeRuntime runtime;
-    private final ReplicationHost replication;
+    private final List<ReplicationHost> replicationHosts;
     private final NodeDescriptor descriptor;
     private final Runnable onJoined;
     private final Endpoint endpoint;
@@ -47,13 +47,13 @@ public final class ClusterMember {
     /** Must be called on lane 0, where {@code onJoined} later runs. */
     public ClusterMember(
             NodeRuntime runtime,
-            ReplicationHost replication,
+            List<ReplicationHost> replicationHosts,
             NodeDescriptor descriptor,
             List<Integer> seedIds,
             @Nullable ClusterIdentity storedIdentity,
             Runnable onJoined) {
         this.runtime = runtime;
-        this.replication = replication;
+        this.replicationHosts = replicationHosts;
         this.descriptor = descriptor;
         this.storedIdentity = storedIdentity;
         this.onJoined = onJoined;
@@ -107,11 +107,10 @@ public final class ClusterMember {
         endpoint.loop().schedule(ClusterFeed.HEARTBEAT_INTERVAL_NANOS, this::tick);
         Session current = session;
         if (current != null) {
-            current.reporter().resendReports();
             saveIdentity(ClusterIdentity.create(runtime.nodeId(), current.view().metadata()));
         }
         if (isCaughtUp()) {
-            replication.finishRecovery();
+            replicationHosts.forEach(ReplicationHost::finishRecovery);
         }
         if (current != null
                 && current.view().isConnected()
@@ -169,7 +168,7 @@ public final class ClusterMember {
             case FeedMessage.Unsubscribe _ -> session.feed().onUnsubscribe(sender.nodeId());
             case FeedMessage.ConfirmCommits _ -> {
                 long clusterId = session.view().metadata().clusterId();
-                session.groups()
+                session.reporter()
                         .confirmCommits(commits ->
                                 responder.accept(new FeedMessage.GroupReport(clusterId, commits, List.of())));
             }
@@ -185,14 +184,13 @@ public final class ClusterMember {
             return;
         }
         MutableClusterView view = new MutableClusterView(metadata, update.baseCut());
-        GroupAgent groups = new GroupAgent(runtime.nodeId(), replication, view);
-        NodeReporter reporter = new NodeReporter(endpoint, view, groups);
+        NodeReporter reporter = new NodeReporter(endpoint, runtime.network(), view, replicationHosts);
         Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
                 .register(runtime.metrics());
-        reporter.addCaughtUpCondition(replication::isCaughtUp);
+
         ClusterFeed feed = new ClusterFeed(endpoint, runtime.network(), view, () -> reporter.createStatus(incarnation));
         feed.onUpdate(sender, update);
-        session = new Session(view, feed, reporter, groups);
+        session = new Session(view, feed, reporter);
         saveIdentity(ClusterIdentity.create(runtime.nodeId(), metadata));
         LOG.info(
                 "Joined cluster {} at cut {}",

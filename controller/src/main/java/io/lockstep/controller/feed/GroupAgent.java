@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Acts for the controller on the Raft groups that this node leads. */
+/** Acts for the controller on the Raft groups that one replication host leads. */
 final class GroupAgent {
     private final TransferPacer transferPacer = new TransferPacer();
     private final int nodeId;

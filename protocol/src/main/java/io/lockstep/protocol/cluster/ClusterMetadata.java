@@ -61,6 +61,13 @@ public record ClusterMetadata(
         return settings.shardCount();
     }
 
+    /** Returns the lane on which {@code nodeId} runs, or would run, its replica of {@code shardId}. */
+    public int getShardLane(int nodeId, int shardId) {
+        ClusterNode node = nodes.get(nodeId);
+        return ShardLane.ofShard(shardId, node == null ? 1 : node.descriptor().shardLaneCount())
+                .lane();
+    }
+
     public boolean isLive(int nodeId) {
         ClusterNode node = nodes.get(nodeId);
         return node != null && node.isLive();

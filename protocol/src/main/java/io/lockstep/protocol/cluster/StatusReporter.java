@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 /** Carries the status of this node's roles to the controller. */
 public interface StatusReporter {
     /**
-     * Reports a committed position of a shard that this node leads, for the next cut. Call it on lane 0 after applying
-     * entries, and on gaining leadership. It only stores the values; batching and retransmission follow.
+     * Reports a committed position of a shard that this node leads, for the next cut. Call it on the shard's lane
+     * after applying entries, and on gaining leadership. It only stores the values; batching and retransmission follow.
      *
      * @param catalogVersion the latest catalog version committed in the shard's log
      */

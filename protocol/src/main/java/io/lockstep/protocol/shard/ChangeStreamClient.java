@@ -2,7 +2,6 @@ package io.lockstep.protocol.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
@@ -16,9 +15,9 @@ import io.lockstep.runtime.NodeRuntime;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Subscribes to the committed transactions of shards. Use it and its subscriptions on the loop of its lane. */
 public final class ChangeStreamClient {
@@ -29,7 +28,7 @@ public final class ChangeStreamClient {
     private final EventLoop loop;
     private final Runnable onProgress;
     private final Long2ObjectMap<ChangeSubscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
-    private final Map<Integer, List<StreamDemand>> unsentDemands = new TreeMap<>();
+    private final Map<Address, List<StreamDemand>> unsentDemands = new LinkedHashMap<>();
     private long lastSubscriptionId;
     private boolean tickScheduled;
 
@@ -62,12 +61,13 @@ public final class ChangeStreamClient {
     void send(int nodeId, StreamDemand demand) {
         if (unsentDemands.isEmpty()) {
             loop.executeAfterEvents(() -> {
-                unsentDemands.forEach((target, demands) ->
-                        endpoint.send(Service.SHARD.addressOn(target), new StreamDemands(demands)));
+                unsentDemands.forEach((target, demands) -> endpoint.send(target, new StreamDemands(demands)));
                 unsentDemands.clear();
             });
         }
-        unsentDemands.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(demand);
+        unsentDemands
+                .computeIfAbsent(ReplicaLocator.getAddress(cluster, demand.shardId(), nodeId), _ -> new ArrayList<>())
+                .add(demand);
     }
 
     private void onMessage(Address sender, Message message) {

@@ -1,6 +1,8 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.runtime.Address;
 import java.util.List;
 
 /** Chooses among the nodes that host a shard. */
@@ -9,6 +11,16 @@ final class ReplicaLocator {
 
     static List<Integer> listReplicas(ClusterView cluster, int shardId) {
         return cluster.metadata().shards().get(shardId).hostNodeIds();
+    }
+
+    static Address getAddress(ClusterView cluster, int shardId, int nodeId) {
+        return Service.SHARD.addressOn(nodeId, cluster.metadata().getShardLane(nodeId, shardId));
+    }
+
+    static List<Address> listAddresses(ClusterView cluster, int shardId) {
+        return listReplicas(cluster, shardId).stream()
+                .map(nodeId -> getAddress(cluster, shardId, nodeId))
+                .toList();
     }
 
     /** Returns {@code preferredNodeId} if it hosts the shard, and otherwise a node that does. */

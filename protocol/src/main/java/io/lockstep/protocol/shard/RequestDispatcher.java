@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
@@ -172,8 +171,8 @@ final class RequestDispatcher {
         private void queryLeader(long now) {
             if (now - nextQueryNanos >= 0) {
                 nextQueryNanos = now + TICK_NANOS;
-                for (int nodeId : ReplicaLocator.listReplicas(cluster, shardId)) {
-                    endpoint.send(Service.SHARD.addressOn(nodeId), new LeaderQuery(shardId));
+                for (Address replica : ReplicaLocator.listAddresses(cluster, shardId)) {
+                    endpoint.send(replica, new LeaderQuery(shardId));
                 }
             }
         }

@@ -3,12 +3,12 @@ package io.lockstep.protocol.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardMessage.PinPositions;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
@@ -20,8 +20,8 @@ import io.lockstep.storage.KeyCodec;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -110,12 +110,12 @@ public final class ShardScanner {
         }
 
         private void broadcast(boolean released) {
-            Set<Integer> nodeIds = new TreeSet<>();
+            Set<Address> replicas = new LinkedHashSet<>();
             for (int shardId = 0; shardId < cut.shardCount(); shardId++) {
-                nodeIds.addAll(ReplicaLocator.listReplicas(cluster, shardId));
+                replicas.addAll(ReplicaLocator.listAddresses(cluster, shardId));
             }
             PinPositions message = new PinPositions(holderId, cut.terms(), cut.indexes(), released);
-            nodeIds.forEach(nodeId -> rpc.endpoint().send(Service.SHARD.addressOn(nodeId), message));
+            replicas.forEach(replica -> rpc.endpoint().send(replica, message));
         }
     }
 
@@ -138,7 +138,11 @@ public final class ShardScanner {
 
         void send() {
             attempt = rpc.call(
-                    Service.SHARD.addressOn(nodeId), request, ATTEMPT_TIMEOUT_NANOS, this::onResponse, this::failOver);
+                    ReplicaLocator.getAddress(cluster, request.shardId(), nodeId),
+                    request,
+                    ATTEMPT_TIMEOUT_NANOS,
+                    this::onResponse,
+                    this::failOver);
         }
 
         private void onResponse(Message response) {

@@ -42,9 +42,9 @@ final class FrameWriter {
         void onFrameDurable();
     }
 
-    FrameWriter(NodeRuntime runtime, SegmentFiles files, int segmentBytes, WalReplay.Result replayed) {
+    FrameWriter(NodeRuntime runtime, EventLoop loop, SegmentFiles files, int segmentBytes, WalReplay.Result replayed) {
         this.runtime = runtime;
-        this.loop = runtime.loop(0);
+        this.loop = loop;
         this.files = files;
         this.segmentBytes = segmentBytes;
         this.syncTimer = runtime.metrics().timer("lockstep.wal.sync");

@@ -241,8 +241,7 @@ public final class GroupLog implements RaftLog {
         List<LogEntry> cachedEntries = cache.copyEntries(fromIndex + diskCount, count - diskCount);
         long rewriteCountAtStart = rewriteCount;
         BooleanSupplier isCurrent = () -> rewriteCount == rewriteCountAtStart && fromIndex > baseIndex();
-        wal.runtime()
-                .loop(0)
+        wal.loop()
                 .runBlocking(
                         () -> wal.files().readEntries(locations, lengths),
                         entries -> {

@@ -1,6 +1,7 @@
 package io.lockstep.replication.wal;
 
 import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import java.util.Collection;
 import java.util.NavigableMap;
@@ -8,6 +9,7 @@ import java.util.NavigableMap;
 /** Deletes the oldest segment once no group needs an entry in it. */
 final class SegmentCollector {
     private final NodeRuntime runtime;
+    private final EventLoop loop;
     private final ReplicationOptions options;
     private final SegmentFiles files;
     private final FrameWriter writer;
@@ -16,11 +18,13 @@ final class SegmentCollector {
 
     SegmentCollector(
             NodeRuntime runtime,
+            EventLoop loop,
             ReplicationOptions options,
             SegmentFiles files,
             FrameWriter writer,
             Collection<GroupLog> groups) {
         this.runtime = runtime;
+        this.loop = loop;
         this.options = options;
         this.files = files;
         this.writer = writer;
@@ -55,17 +59,16 @@ final class SegmentCollector {
     }
 
     private void deleteSegment(int segmentId, boolean diskAlmostFull) {
-        runtime.loop(0)
-                .runBlocking(
-                        () -> {
-                            files.deleteSegment(segmentId);
-                            return segmentId;
-                        },
-                        deletedId -> {
-                            writer.segmentSizes().remove(deletedId);
-                            deleting = false;
-                            collectOldestSegment(diskAlmostFull);
-                        },
-                        runtime::halt);
+        loop.runBlocking(
+                () -> {
+                    files.deleteSegment(segmentId);
+                    return segmentId;
+                },
+                deletedId -> {
+                    writer.segmentSizes().remove(deletedId);
+                    deleting = false;
+                    collectOldestSegment(diskAlmostFull);
+                },
+                runtime::halt);
     }
 }

@@ -9,15 +9,17 @@ import java.util.Locale;
 
 /** The file names of the log: numbered segments, and the marker and evidence that corruption leaves. */
 final class WalDirectory {
-    private static final String DIRECTORY = "wal";
+
     private static final String SEGMENT_SUFFIX = ".log";
     private static final String DAMAGE_SUFFIX = ".damaged";
     private static final String QUARANTINE_SUFFIX = ".quarantined";
 
     private final Disk disk;
+    private final String directory;
 
-    WalDirectory(Disk disk) {
+    WalDirectory(Disk disk, int lane) {
         this.disk = disk;
+        this.directory = lane == 0 ? "wal" : "wal-" + lane;
     }
 
     List<Integer> listSegmentIds() throws IOException {
@@ -61,13 +63,13 @@ final class WalDirectory {
     }
 
     private List<Integer> listIds(String suffix) throws IOException {
-        return disk.list(DIRECTORY).stream()
+        return disk.list(directory).stream()
                 .filter(name -> name.endsWith(suffix))
                 .map(name -> Integer.parseInt(name.substring(0, name.length() - suffix.length())))
                 .toList();
     }
 
-    private static String formatPath(int id, String suffix) {
-        return String.format(Locale.ROOT, "%s/%010d%s", DIRECTORY, id, suffix);
+    private String formatPath(int id, String suffix) {
+        return String.format(Locale.ROOT, "%s/%010d%s", directory, id, suffix);
     }
 }

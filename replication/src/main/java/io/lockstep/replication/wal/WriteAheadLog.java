@@ -2,14 +2,16 @@ package io.lockstep.replication.wal;
 
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The log of all groups of a node. Call it on lane 0. */
+/** The log of all groups on one lane. Call it on that lane. */
 public final class WriteAheadLog {
     private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
     private static final int MAX_UNWRITTEN_BYTES_FOR_CLIENTS = 16 << 20;
@@ -20,6 +22,7 @@ public final class WriteAheadLog {
     private static final int DISK_SPACE_CHECK_TICKS = 10;
 
     private final NodeRuntime runtime;
+    private final EventLoop loop;
     private final ReplicationOptions options;
     private final Map<Integer, GroupLog> groups = new TreeMap<>();
     private final SegmentFiles files;
@@ -32,10 +35,11 @@ public final class WriteAheadLog {
     private volatile long sizeBytes;
     private boolean diskAlmostFull;
 
-    private WriteAheadLog(NodeRuntime runtime, ReplicationOptions options) throws IOException {
+    private WriteAheadLog(NodeRuntime runtime, int lane, ReplicationOptions options) throws IOException {
         this.runtime = runtime;
+        this.loop = runtime.loop(lane);
         this.options = options;
-        WalDirectory directory = new WalDirectory(runtime.disk());
+        WalDirectory directory = new WalDirectory(runtime.disk(), lane);
         WalReplay.Result replayed = WalReplay.replayLog(directory, new ReplayVisitor());
         groups.values().forEach(GroupLog::finishReplay);
         this.damageId = directory.findLatestDamageId();
@@ -43,15 +47,16 @@ public final class WriteAheadLog {
         for (int segmentId : replayed.segmentSizes().keySet()) {
             files.openSegment(segmentId);
         }
-        this.writer = new FrameWriter(runtime, files, options.segmentBytes(), replayed);
-        this.collector = new SegmentCollector(runtime, options, files, writer, groups.values());
-        runtime.metrics().gauge("lockstep.wal.size.bytes", this, wal -> (double) wal.sizeBytes);
+        this.writer = new FrameWriter(runtime, loop, files, options.segmentBytes(), replayed);
+        this.collector = new SegmentCollector(runtime, loop, options, files, writer, groups.values());
+        runtime.metrics().gauge("lockstep.wal.size.bytes", Tags.of("lane", Integer.toString(lane)), this, wal ->
+                (double) wal.sizeBytes);
     }
 
     /** Replays the log, which blocks. */
-    public static WriteAheadLog open(NodeRuntime runtime, ReplicationOptions options) {
+    public static WriteAheadLog open(NodeRuntime runtime, int lane, ReplicationOptions options) {
         try {
-            return new WriteAheadLog(runtime, options);
+            return new WriteAheadLog(runtime, lane, options);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the write-ahead log: " + e.getMessage(), e);
         }
@@ -102,11 +107,8 @@ public final class WriteAheadLog {
 
     public void tick() {
         if (tickCount++ % DISK_SPACE_CHECK_TICKS == 0) {
-            runtime.loop(0)
-                    .runBlocking(
-                            runtime.disk()::usableBytes,
-                            bytes -> diskAlmostFull = bytes < RESERVED_DISK_BYTES,
-                            runtime::halt);
+            loop.runBlocking(
+                    runtime.disk()::usableBytes, bytes -> diskAlmostFull = bytes < RESERVED_DISK_BYTES, runtime::halt);
         }
         collector.collectOldestSegment(diskAlmostFull);
         sizeBytes = writer.sumSegmentBytes();
@@ -114,6 +116,10 @@ public final class WriteAheadLog {
 
     NodeRuntime runtime() {
         return runtime;
+    }
+
+    EventLoop loop() {
+        return loop;
     }
 
     SegmentFiles files() {

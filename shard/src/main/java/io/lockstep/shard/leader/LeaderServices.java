@@ -2,7 +2,6 @@ package io.lockstep.shard.leader;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardMessage;
@@ -17,7 +16,7 @@ import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.ShardStore;
 import io.micrometer.core.instrument.Counter;
 
-/** What the shard leaders of one node share: caches, the admission limit and the way to the network. */
+/** What the shard leaders of one lane share: caches, the admission limit and the way to the network. */
 public final class LeaderServices {
     private static final int MAX_OFF_LOOP_REQUESTS = 4096;
 
@@ -55,7 +54,7 @@ public final class LeaderServices {
         this.memoryBytes = memoryBytes;
         this.readBudget = new ReadBudget(loop);
         this.references = new ReferenceChecker(
-                loop, cluster, new ShardClient(runtime, Service.SHARD.lane(), cluster), memoryBytes / 4);
+                loop, cluster, new ShardClient(runtime, replication.lane(), cluster), memoryBytes / 4);
         this.commitCounter = runtime.metrics().counter("lockstep.shard.commits");
         this.overloadCounter = runtime.metrics().counter("lockstep.shard.overload.refusals");
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");

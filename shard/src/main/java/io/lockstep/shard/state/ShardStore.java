@@ -1,6 +1,5 @@
 package io.lockstep.shard.state;
 
-import io.lockstep.protocol.Service;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.storage.KeyCodec;
@@ -15,15 +14,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state store of a node's shard replicas. A corrupt store is superseded by an empty one with the next generation
+ * The state store of one lane's shard replicas. A corrupt store is superseded by an empty one with the next generation
  * number, which the log and the peers refill. It is deleted only after that, since it may be the last copy.
  */
 public final class ShardStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
-    private static final String NAME_PREFIX = "shards-";
 
     private final NodeRuntime runtime;
     private final StateStoreFactory factory;
+    private final String namePrefix;
     private final Map<Integer, AppliedState> loadedStates = new TreeMap<>();
     private int generation;
     private final StateStore data;
@@ -32,14 +31,15 @@ public final class ShardStore implements AutoCloseable {
     private final SmallReadBatcher smallScanReads;
 
     /** Opens the newest generation and loads its replicas. Blocks. */
-    public ShardStore(NodeRuntime runtime, StateStoreFactory factory) {
+    public ShardStore(NodeRuntime runtime, int lane, StateStoreFactory factory) {
+        this.namePrefix = lane == 0 ? "shards-" : "lane-" + lane + "-shards-";
         this.runtime = runtime;
         this.factory = factory;
         this.generation = listGenerations().max().orElse(1);
         this.data = openOrReplace();
-        this.statementReads = new ReadQueue(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
-        this.scanReads = new ReadQueue(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
-        this.smallScanReads = new SmallReadBatcher(runtime.loop(Service.SHARD.lane()), this::haltOnFailure);
+        this.statementReads = new ReadQueue(runtime.loop(lane), this::haltOnFailure);
+        this.scanReads = new ReadQueue(runtime.loop(lane), this::haltOnFailure);
+        this.smallScanReads = new SmallReadBatcher(runtime.loop(lane), this::haltOnFailure);
     }
 
     private StateStore openOrReplace() {
@@ -57,7 +57,7 @@ public final class ShardStore implements AutoCloseable {
     }
 
     private StateStore openAndLoad() {
-        StateStore store = factory.open(NAME_PREFIX + generation);
+        StateStore store = factory.open(namePrefix + generation);
         try {
             byte[] end = KeyCodec.prefixEnd(new byte[0]);
             byte[] key = StorageKeys.findFirst(store, new byte[0], end);
@@ -123,7 +123,7 @@ public final class ShardStore implements AutoCloseable {
                 () -> {
                     listGenerations()
                             .filter(older -> older < generation)
-                            .forEach(older -> factory.delete(NAME_PREFIX + older));
+                            .forEach(older -> factory.delete(namePrefix + older));
                     return true;
                 },
                 _ -> {},
@@ -134,15 +134,15 @@ public final class ShardStore implements AutoCloseable {
     public void haltOnFailure(Exception failure) {
         if (failure instanceof StorageException storageFailure && storageFailure.isCorruption()) {
             LOG.error("Shard store generation {} is corrupt; restart the node to recover it from peers", generation);
-            factory.open(NAME_PREFIX + (generation + 1)).close();
+            factory.open(namePrefix + (generation + 1)).close();
         }
         runtime.halt(failure);
     }
 
     private IntStream listGenerations() {
         return factory.listNames().stream()
-                .filter(name -> name.startsWith(NAME_PREFIX))
-                .mapToInt(name -> Integer.parseInt(name.substring(NAME_PREFIX.length())));
+                .filter(name -> name.startsWith(namePrefix))
+                .mapToInt(name -> Integer.parseInt(name.substring(namePrefix.length())));
     }
 
     @Override

@@ -121,8 +121,10 @@ final class SimulatedCluster {
     void startNode(int nodeId) {
         SimulatedNode machine = simulation.node(nodeId);
         String host = "node" + nodeId + ".invalid";
-        NodeDescriptor descriptor =
-                new NodeDescriptor(nodeId, listRoles(nodeId), host, host + ":1", host + ":2", host + ":3");
+        // The count is fixed for a disk, and differs among nodes.
+        int shardLaneCount = 1 + nodeId * settings.shardCount() % 3;
+        NodeDescriptor descriptor = new NodeDescriptor(
+                nodeId, listRoles(nodeId), host, host + ":1", host + ":2", host + ":3", shardLaneCount);
         NodeConfig config =
                 new NodeConfig(descriptor, SEED_IDS, nodeIds.size(), settings, Catalog.EMPTY, heapBytes, replication);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));

@@ -1,0 +1,7 @@
+package io.lockstep.replication;
+
+/** Locates the {@link RaftHost} that runs a group on another node. A wrong answer only loses messages. */
+@FunctionalInterface
+public interface PeerLanes {
+    int getLane(int nodeId, int groupId);
+}

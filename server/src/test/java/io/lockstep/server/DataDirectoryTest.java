@@ -1,0 +1,42 @@
+package io.lockstep.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsTheShardLaneCountOfItsFirstStart() throws IOException {
+        assertThat(openWithLaneCount(6)).isEqualTo(6);
+        assertThat(openWithLaneCount(1)).isEqualTo(6);
+    }
+
+    @Test
+    void directoryOfTheFirstReleaseHasOneShardLane() throws IOException {
+        Files.writeString(directory.resolve("identity"), "format 1, node 3");
+
+        assertThat(openWithLaneCount(6)).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAnotherNode() throws IOException {
+        openWithLaneCount(2);
+
+        assertThatThrownBy(() -> new DataDirectory(directory, 4, 2))
+                .hasMessageContaining("belongs to format 1, node 3");
+    }
+
+    private int openWithLaneCount(int newShardLaneCount) throws IOException {
+        try (DataDirectory opened = new DataDirectory(directory, 3, newShardLaneCount)) {
+            return opened.shardLaneCount();
+        }
+    }
+}
