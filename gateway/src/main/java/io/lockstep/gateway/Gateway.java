@@ -42,6 +42,7 @@ public final class Gateway {
     private final NodeRuntime runtime;
     private final ClusterView cluster;
     private final IntFunction<ViewClient> viewClients;
+    private final IntFunction<ShardClient> shardClients;
     private final NodeResources resources;
     private final Semaphore largeMessageBytes;
     private final ClientRegistry clients = new ClientRegistry();
@@ -52,17 +53,20 @@ public final class Gateway {
      * Creates the role.
      *
      * @param viewClients creates the client of a lane, and is called on that lane's loop
+     * @param shardClients the same for shards
      * @param secretRandom the thread-safe source of nonces, salts and cancel keys: a {@code SecureRandom} in production
      */
     public Gateway(
             NodeRuntime runtime,
             ClusterView cluster,
             IntFunction<ViewClient> viewClients,
+            IntFunction<ShardClient> shardClients,
             RandomGenerator secretRandom,
             long memoryBytes) {
         this.runtime = runtime;
         this.cluster = cluster;
         this.viewClients = viewClients;
+        this.shardClients = shardClients;
         Semaphore scanPermits = new Semaphore(
                 Math.clamp(memoryBytes / BYTES_PER_TABLE_SCAN, MIN_CONCURRENT_TABLE_SCANS, Integer.MAX_VALUE));
         this.resources = new NodeResources(
@@ -110,7 +114,7 @@ public final class Gateway {
                 loop,
                 cluster,
                 new ControllerClient(runtime, lane, cluster),
-                new ShardClient(runtime, lane, cluster),
+                shardClients.apply(lane),
                 new ShardScanner(runtime, lane, cluster),
                 views,
                 new AuditClient(runtime, lane, cluster),

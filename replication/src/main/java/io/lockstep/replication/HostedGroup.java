@@ -37,6 +37,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     /** Proposals after this index wait for the next round. */
     private long sendableIndex = Long.MAX_VALUE;
 
+    private long publishedVoterTerm;
     private boolean leading;
     private boolean caughtUp;
     private boolean changed;
@@ -81,6 +82,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
 
     void close() {
         closed = true;
+        publishVoterTerm();
         applier.suspend();
         snapshotSender.close();
         snapshotReceiver.close();
@@ -118,6 +120,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         if (closed) {
             return;
         }
+        publishVoterTerm();
         Leader leader = replica.leader();
         if (leader != null) {
             leader.advanceCommitIndex();
@@ -177,9 +180,10 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
-    public void readIndex(ReadIndexCallback callback) {
+    public void readIndex(int readerNodeId, long readerTerm, ReadIndexCallback callback) {
         if (leading) {
-            long round = requireNonNull(replica.leader()).requestReadRound();
+            Leader leader = requireNonNull(replica.leader());
+            long round = leader.formsQuorumWith(readerNodeId, readerTerm) ? 0 : leader.requestReadRound();
             pendingReads.add(new PendingRead(round, state.commitIndex(), callback));
             markChanged();
         } else {
@@ -255,6 +259,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     @Override
     public void send(int nodeId, RaftMessage message) {
         if (!closed) {
+            publishVoterTerm();
             host.send(nodeId, message);
         }
     }
@@ -305,6 +310,15 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         return commitIndex() > 0
                 && Collections.disjoint(
                         membership().listNodeIds(), host.options().lostNodeIds());
+    }
+
+    /** Must precede every message, because a vote makes the earlier term useless as a confirmation of its leader. */
+    private void publishVoterTerm() {
+        long term = !closed && replica.hasRecovered() ? state.term() : 0;
+        if (term != publishedVoterTerm) {
+            publishedVoterTerm = term;
+            host.publishVoterTerm(log.groupId(), term);
+        }
     }
 
     private void confirmReads(Leader leader) {

@@ -17,7 +17,9 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class RaftHost implements ReplicationHost {
     private final WriteAheadLog wal;
     private final Outbox outbox;
     private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
+    private final Map<Integer, Long> voterTerms = new ConcurrentHashMap<>();
     private final Queue<HostedGroup> changedGroups = new ArrayDeque<>();
     private final IntSet unansweredGroupIds = new IntOpenHashSet();
     private final IntSet joiningGroupIds = new IntOpenHashSet();
@@ -106,6 +109,15 @@ public final class RaftHost implements ReplicationHost {
     @Override
     public @Nullable ReplicatedGroup findGroup(int groupId) {
         return groups.get(groupId);
+    }
+
+    @Override
+    public long getVoterTerm(int groupId) {
+        return voterTerms.getOrDefault(groupId, 0L);
+    }
+
+    void publishVoterTerm(int groupId, long term) {
+        voterTerms.put(groupId, term);
     }
 
     @Override

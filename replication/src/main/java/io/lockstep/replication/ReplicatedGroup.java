@@ -31,7 +31,16 @@ public interface ReplicatedGroup {
      * Confirms leadership with a quorum (ReadIndex); the calls of one loop iteration share one round trip. On a replica
      * that does not lead, it fails within the call.
      */
-    void readIndex(ReadIndexCallback callback);
+    default void readIndex(ReadIndexCallback callback) {
+        readIndex(NO_LEADER, 0, callback);
+    }
+
+    /**
+     * Like {@link #readIndex(ReadIndexCallback)}, but needs no round trip if the reader's own replica completes the quorum.
+     *
+     * @param readerTerm {@link ReplicationHost#getVoterTerm} of {@code readerNodeId}, from after the read began
+     */
+    void readIndex(int readerNodeId, long readerTerm, ReadIndexCallback callback);
 
     /**
      * Tells this replica that {@code position} is committed, as a cut proves. Works without a leader and during

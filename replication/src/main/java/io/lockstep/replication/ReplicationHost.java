@@ -28,6 +28,12 @@ public interface ReplicationHost {
     @Nullable
     ReplicatedGroup findGroup(int groupId);
 
+    /**
+     * Returns the term of this node's replica of {@code groupId}, or 0 unless it has satisfied the restart rule. The
+     * replica has sent nothing in a later term. Thread-safe.
+     */
+    long getVoterTerm(int groupId);
+
     /** Returns the groups that have a log here. Add or remove each one, or its log is retained forever. */
     List<Integer> listStoredGroupIds();
 

@@ -25,6 +25,7 @@ final class RaftFaultScenario {
     private final FaultInjector faults;
     private final boolean changesMembership;
     private final double faultProbability;
+    private int readCount;
 
     RaftFaultScenario(long seed) {
         int voterCount = seed % 2 == 0 ? 3 : 5;
@@ -80,9 +81,14 @@ final class RaftFaultScenario {
         }
     }
 
-    private static void checkLinearizableRead(ReplicatedGroup replica, GroupHistory history) {
+    private void checkLinearizableRead(ReplicatedGroup replica, GroupHistory history) {
         LogPosition committed = history.lastPosition();
-        replica.readIndex(new ReplicatedGroup.ReadIndexCallback() {
+        // Readers take turns without a random draw, so the faults of a seed do not depend on them.
+        int readerId = nodeIds.get(readCount++ % nodeIds.size());
+        long readerTerm = simulation.node(readerId).isRunning()
+                ? cluster.getHost(readerId).getVoterTerm(cluster.histories.indexOf(history))
+                : 0;
+        replica.readIndex(readerId, readerTerm, new ReplicatedGroup.ReadIndexCallback() {
             @Override
             public void onConfirmed(LogPosition applied) {
                 checkState(applied.isAtLeast(committed), "read at %s misses committed %s", applied, committed);

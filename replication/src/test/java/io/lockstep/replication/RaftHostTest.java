@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftHostTest {
@@ -81,8 +82,9 @@ class RaftHostTest {
         assertThat(cluster.histories.getFirst().leaderCount()).isEqualTo(1);
     }
 
-    @Test
-    void isolatedLeaderConfirmsNoRead() {
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1", "1, -1", "7, 0"})
+    void isolatedLeaderConfirmsNoReadWithoutQuorum(int readerId, int termDifference) {
         RaftCluster cluster = RaftCluster.startCluster(3, 1);
         List<Boolean> outcomes = new ArrayList<>();
         ReplicatedGroup.ReadIndexCallback callback = new ReplicatedGroup.ReadIndexCallback() {
@@ -99,9 +101,15 @@ class RaftHostTest {
         cluster.findReplica(0, 0).readIndex(callback);
         cluster.simulation.runFor(Duration.ofMillis(1));
         cluster.simulation.network().partition(List.of(0), List.of(1, 2));
-        cluster.findReplica(0, 0).readIndex(callback);
+        ReplicatedGroup leader = cluster.findReplica(0, 0);
+        leader.readIndex(1, cluster.getHost(1).getVoterTerm(0), callback);
+        cluster.simulation.runFor(Duration.ofMillis(1));
+        assertThat(outcomes)
+                .as("a reader in the leader's term completes the quorum")
+                .containsExactly(true, true);
+        leader.readIndex(readerId, leader.term() + termDifference, callback);
         cluster.simulation.runFor(Duration.ofSeconds(2));
-        assertThat(outcomes).containsExactly(true, false);
+        assertThat(outcomes).containsExactly(true, true, false);
     }
 
     @Test

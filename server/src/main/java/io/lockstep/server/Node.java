@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.Connection;
@@ -104,6 +105,7 @@ public final class Node {
                 runtime,
                 cluster,
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
+                lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 secretRandom,
                 config.getMemoryBudget(Role.GATEWAY));
         clientAcceptor = gateway::accept;

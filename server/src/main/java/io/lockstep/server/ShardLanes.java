@@ -60,4 +60,11 @@ final class ShardLanes {
                 ? Service.CONTROLLER.lane()
                 : requireNonNull(cluster).metadata().getShardLane(nodeId, groupId);
     }
+
+    /** See {@link ReplicationHost#getVoterTerm}. Thread-safe. */
+    long getVoterTerm(int shardId) {
+        return replicationHosts
+                .get(ShardLane.ofShard(shardId, laneCount).index())
+                .getVoterTerm(shardId);
+    }
 }

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ final class RequestDispatcher {
     private record SentPlan(int nodeId, UUID planId) {}
 
     private final ClusterView cluster;
+    private final IntToLongFunction voterTerms;
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
@@ -58,8 +60,9 @@ final class RequestDispatcher {
     private long clientId;
     private boolean tickScheduled;
 
-    RequestDispatcher(NodeRuntime runtime, int lane, ClusterView cluster) {
+    RequestDispatcher(NodeRuntime runtime, int lane, ClusterView cluster, IntToLongFunction voterTerms) {
         this.cluster = cluster;
+        this.voterTerms = voterTerms;
         this.loop = runtime.loop(lane);
         this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
     }
@@ -187,6 +190,7 @@ final class RequestDispatcher {
                     request.sequence,
                     pending.firstLongKey(),
                     request.knownIndex,
+                    voterTerms.applyAsLong(shardId),
                     attachPlans(request));
             // A transaction that already holds its lock must not delay the transactions that wait for it.
             if (request.operation instanceof Operation.Execute execute && execute.isWholeTransaction()) {

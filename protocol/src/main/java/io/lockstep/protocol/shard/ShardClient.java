@@ -7,6 +7,7 @@ import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,13 @@ public final class ShardClient {
     private long lastTransactionId;
 
     public ShardClient(NodeRuntime runtime, int lane, ClusterView cluster) {
+        this(runtime, lane, cluster, _ -> 0);
+    }
+
+    /** {@code voterTerms} returns the term of this node's replica of a shard, or 0. It can save a ReadIndex round. */
+    public ShardClient(NodeRuntime runtime, int lane, ClusterView cluster, IntToLongFunction voterTerms) {
         this.cluster = cluster;
-        this.dispatcher = new RequestDispatcher(runtime, lane, cluster);
+        this.dispatcher = new RequestDispatcher(runtime, lane, cluster, voterTerms);
     }
 
     public int shardOf(byte[] shardKey) {

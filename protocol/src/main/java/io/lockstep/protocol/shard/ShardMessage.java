@@ -21,6 +21,7 @@ public sealed interface ShardMessage extends Message {
      *
      * @param lowestPendingSequence the client has finished with all its lower sequences on this shard
      * @param knownIndex an index that was committed before the request was first sent
+     * @param voterTerm the term of the sender's own replica of the shard when the request was sent, or 0
      */
     record Request(
             int shardId,
@@ -29,6 +30,7 @@ public sealed interface ShardMessage extends Message {
             long sequence,
             long lowestPendingSequence,
             long knownIndex,
+            long voterTerm,
             Operation operation)
             implements ShardMessage {}
 

@@ -66,6 +66,12 @@ public final class Leader {
         return readRound + 1;
     }
 
+    /** Returns whether {@code nodeId}, by being in {@code term}, has shown that no later term had a leader then. */
+    public boolean formsQuorumWith(int nodeId, long term) {
+        return term == state.term()
+                && ReplicaState.isMajority(state.voters(), voter -> voter == state.nodeId || voter == nodeId);
+    }
+
     public long computeConfirmedReadRound() {
         return computeQuorumValue(readRound, FollowerProgress::acknowledgedReadRound);
     }

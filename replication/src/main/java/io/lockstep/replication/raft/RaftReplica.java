@@ -73,6 +73,11 @@ public final class RaftReplica {
         return leader != null ? state.nodeId : follower.leaderId();
     }
 
+    /** Returns whether the restart rule is satisfied. */
+    public boolean hasRecovered() {
+        return recovery.isComplete();
+    }
+
     /** Returns whether the restart rule is satisfied and {@code appliedIndex} covers what a leader reported. */
     public boolean isCaughtUp(long appliedIndex) {
         return recovery.isComplete()

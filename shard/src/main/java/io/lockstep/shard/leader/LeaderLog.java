@@ -62,9 +62,9 @@ final class LeaderLog {
     }
 
     /** Passes the current end of the log once it has committed and a quorum has confirmed the leadership. */
-    void confirm(LongConsumer onConfirmed) {
+    void confirm(ActiveRequest request, LongConsumer onConfirmed) {
         long index = group.lastPosition().index();
-        group.readIndex(new ReplicatedGroup.ReadIndexCallback() {
+        group.readIndex(request.sender.nodeId(), request.message.voterTerm(), new ReplicatedGroup.ReadIndexCallback() {
             @Override
             public void onConfirmed(LogPosition appliedPosition) {
                 readWaiters.add(new Waiter(index, () -> onConfirmed.accept(index)));

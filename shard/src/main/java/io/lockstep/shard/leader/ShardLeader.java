@@ -174,7 +174,7 @@ public final class ShardLeader {
     }
 
     private void confirmAndRespond(ActiveRequest request, List<StatementResult> results) {
-        log.confirm(index -> respond(request, new ShardResult(state.shardId(), index, false, results, null)));
+        log.confirm(request, index -> respond(request, new ShardResult(state.shardId(), index, false, results, null)));
     }
 
     private void respond(ActiveRequest request, ShardResult result) {

@@ -281,7 +281,9 @@ final class TransactionManager {
             if (commits && !transaction.writeSet.isEmpty()) {
                 propose(request, transaction.writeSet, results);
             } else {
-                log.confirm(index -> responder.accept(request, new ShardResult(shardId, index, false, results, error)));
+                log.confirm(
+                        request,
+                        index -> responder.accept(request, new ShardResult(shardId, index, false, results, error)));
             }
             if (commits || transaction.id == null) {
                 end(transaction);

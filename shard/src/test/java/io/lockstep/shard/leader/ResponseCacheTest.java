@@ -9,7 +9,7 @@ class ResponseCacheTest {
     @Test
     void evictionSparesClientWithRunningRequest() {
         ResponseCache cache = new ResponseCache();
-        ShardMessage.Request running = new ShardMessage.Request(0, 1, 0, 1, 1, 0, null);
+        ShardMessage.Request running = new ShardMessage.Request(0, 1, 0, 1, 1, 0, 0, null);
         assertThat(cache.getClient(0, () -> 5).start(running)).isTrue();
 
         for (long clientId = 1; clientId <= ResponseCache.MAX_CLIENT_COUNT; clientId++) {
