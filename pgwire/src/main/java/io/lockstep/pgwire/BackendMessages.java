@@ -142,10 +142,8 @@ public final class BackendMessages {
             out.writeInt(0);
             if (formats.isBinary(i)) {
                 BinaryFormat.write(out, row[i], type);
-            } else if (type.isInteger()) {
-                out.setSize(AsciiWriter.writeLong(out.reserve(AsciiWriter.MAX_LENGTH), start, (long) row[i]));
             } else {
-                out.writeBytes(TextFormat.format(row[i], type, timeZone).getBytes(UTF_8));
+                TextFormat.write(out, row[i], type, timeZone);
             }
             out.setInt(start - Integer.BYTES, out.size() - start);
         }

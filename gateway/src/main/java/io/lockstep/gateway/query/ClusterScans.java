@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterScans implements ScanProvider {
     private final StatementContext context;
     private final Lane lane;
+    private final ScanCache cache;
     private final @Nullable Cut cut;
     private final Map<Integer, List<Object[]>> lockedRows;
     private final Set<ByteKey> lockedKeys;
@@ -42,9 +43,11 @@ final class ClusterScans implements ScanProvider {
      * @param cut null if the query reads no table, and at most one view once
      * @param lockedRows by table id, the rows under the transaction's keys, which replace those at the cut
      */
-    ClusterScans(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
+    ClusterScans(
+            StatementContext context, ScanCache cache, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
         this.context = context;
         this.lane = context.session().lane();
+        this.cache = cache;
         this.cut = cut;
         this.lockedRows = lockedRows;
         this.lockedKeys = Set.copyOf(context.session().transaction().getLockedKeys());
@@ -103,16 +106,25 @@ final class ClusterScans implements ScanProvider {
     }
 
     @Override
+    public @Nullable ScanQuery matchScan(Plan plan) {
+        return cache.matchScan(plan);
+    }
+
+    @Override
+    public @Nullable RowSource openOutputs(ScanQuery query) {
+        IndexAccess index = query.scan() instanceof Plan.SystemScan || hasLockedRows(query) ? null : findIndex(query);
+        return index != null && index.computesOutputs() ? openStoredRows(query) : null;
+    }
+
+    @Override
     public boolean isOrdered(ScanQuery query) {
         return query.scan() instanceof Plan.ViewScan
-                && requireNonNull(findIndex(query)).isOrdered(query);
+                && requireNonNull(findIndex(query)).isOrdered();
     }
 
     @Override
     public @Nullable RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
-        return query.scan() instanceof Plan.TableScan scan
-                        && !lockedRows.containsKey(scan.table().id())
-                        && findIndex(query) == null
+        return query.scan() instanceof Plan.TableScan && !hasLockedRows(query) && findIndex(query) == null
                 ? createTableScans().openPartialAggregate(query, groups)
                 : null;
     }
@@ -126,7 +138,7 @@ final class ClusterScans implements ScanProvider {
         IndexAccess index = findIndex(query);
         return index == null
                 ? createTableScans().openScan(query)
-                : new IndexRowSource(context, query, index, cut == null ? Token.NO_CUT : cut.number());
+                : new IndexRowSource(context, index, cut == null ? Token.NO_CUT : cut.number());
     }
 
     private TableScans createTableScans() {
@@ -139,7 +151,13 @@ final class ClusterScans implements ScanProvider {
     }
 
     private @Nullable IndexAccess findIndex(ScanQuery query) {
-        return chooseIndex(lane.cluster().metadata(), query, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
+        return cache.chooseIndex(
+                lane.cluster().metadata(), query, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
+    }
+
+    private boolean hasLockedRows(ScanQuery query) {
+        return query.scan() instanceof Plan.TableScan scan
+                && lockedRows.containsKey(scan.table().id());
     }
 
     private RowPage replaceLockedRows(Table table, RowPage page) {

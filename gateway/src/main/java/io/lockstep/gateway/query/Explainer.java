@@ -77,7 +77,7 @@ public final class Explainer {
         notes.add("Read: "
                 + (access.path().prefix().isEmpty() ? "scan at one cut, of all partitions" : "index range at one cut"));
         notes.add("Index: " + (index == null ? "(implicit)" : index.name())
-                + (access.isOrdered(query) ? "" : ", followed by a sort"));
+                + (access.isOrdered() ? "" : ", followed by a sort"));
         if (query.scan() instanceof Plan.ViewScan scan) {
             notes.addAll(describeLayout(catalog.getView(scan.viewId()), definition));
         }

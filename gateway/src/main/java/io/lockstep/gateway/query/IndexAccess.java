@@ -3,9 +3,11 @@ package io.lockstep.gateway.query;
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.protocol.view.ViewClient;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
@@ -19,6 +21,8 @@ import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.KeyRangeEvaluator;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.type.SqlType;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,7 @@ final class IndexAccess {
     private static final Object[] NO_ROW = {};
 
     private final Dataflow dataflow;
+    private final ScanQuery query;
     private final AccessPath path;
     private final KeyRangeEvaluator ranges;
     private final @Nullable Evaluator limit;
@@ -38,9 +43,12 @@ final class IndexAccess {
     private final boolean isFilterPushed;
     private final boolean needsClock;
     private final boolean needsParameters;
+    private final boolean computesOutputs;
+    private @Nullable PreparedRead storedRowRead;
 
     private IndexAccess(Dataflow dataflow, AccessPath path, ScanQuery query) {
         this.dataflow = dataflow;
+        this.query = query;
         this.path = path;
         this.ranges = new KeyRangeEvaluator(path);
         this.limit = query.limit() == null ? null : ExpressionCompiler.compile(query.limit());
@@ -51,6 +59,7 @@ final class IndexAccess {
         this.needsClock = !expressions.stream().allMatch(Expressions::isDeterministic);
         this.needsParameters = expressions.stream()
                 .anyMatch(root -> Expressions.anyMatch(root, Expression.Parameter.class::isInstance));
+        this.computesOutputs = isOrdered() && !query.isVolatile();
     }
 
     /** Returns null if the relation has no dataflow that is readable at {@code cutNumber}. */
@@ -83,7 +92,7 @@ final class IndexAccess {
     }
 
     /** Returns whether reading the ranges one after another yields the query's order. */
-    boolean isOrdered(ScanQuery query) {
+    boolean isOrdered() {
         return !path.needsSort()
                 && (query.order().isEmpty()
                         || partitionCount() == 1
@@ -93,6 +102,32 @@ final class IndexAccess {
     /** Returns whether the replica applies all of the query's filter. */
     boolean isFilterPushed() {
         return isFilterPushed;
+    }
+
+    /** Returns whether the replica can compute the query's result, except for its offset and limit. */
+    boolean computesOutputs() {
+        return computesOutputs;
+    }
+
+    /** Returns a read of the query's outputs if {@link #computesOutputs}, and otherwise of the relation's rows. */
+    PreparedRead prepareStoredRowRead(ViewClient views) {
+        if (storedRowRead == null) {
+            storedRowRead = views.prepare(createShape(
+                    computesOutputs ? query.outputs() : listScannedColumns(), new RowEncoding.StoredRows()));
+        }
+        return storedRowRead;
+    }
+
+    /** Returns the relation's columns by ordinal, with nulls for those that the query does not read. */
+    private List<Expression> listScannedColumns() {
+        List<Integer> ordinals = query.scan().columns();
+        List<SqlType> types = query.scan().types();
+        Expression[] columns = new Expression[ordinals.stream().reduce(-1, Math::max) + 1];
+        Arrays.fill(columns, new Expression.Literal(null, SqlType.UNKNOWN));
+        for (int i = 0; i < ordinals.size(); i++) {
+            columns[ordinals.get(i)] = new Expression.Column(ordinals.get(i), types.get(i));
+        }
+        return List.of(columns);
     }
 
     ReadShape createShape(List<Expression> outputs, RowEncoding encoding) {

@@ -2,6 +2,7 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.lockstep.gateway.async.Futures;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class PreparedQuery {
     private final List<AccessPath> keyedPaths = new ArrayList<>();
 
     private final @Nullable KeyedRead keyedRead;
+    private final Supplier<ScanCache> scanCache;
     private final boolean needsSnapshot;
     private final boolean hasSideEffects;
 
@@ -67,6 +70,7 @@ public final class PreparedQuery {
                 .filter(scan -> !(scan instanceof Plan.SystemScan))
                 .toList();
         wholeQuery = ScanQuery.match(plan);
+        scanCache = Suppliers.memoize(() -> new ScanCache(plan));
         var _ = KeyedRead.replaceScanQueries(plan, query -> {
             addKeyedPath(query);
             return null;
@@ -167,7 +171,7 @@ public final class PreparedQuery {
     }
 
     private RowSource execute(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
-        return ClusterScans.execute(plan, context, new ClusterScans(context, cut, lockedRows));
+        return ClusterScans.execute(plan, context, new ClusterScans(context, scanCache.get(), cut, lockedRows));
     }
 
     /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */

@@ -7,23 +7,36 @@ import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
 import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the messages of {@code COPY TO STDOUT}, with one CopyData per row. */
 public final class CopyEncoder {
+    private static final byte[] END_MARKER = {'\\', '.'};
+
     private final CopyOptions options;
     private final List<ResultColumn> columns;
+    private final SqlType[] types;
     private final ZoneId timeZone;
+    private final byte[] nullMarker;
+    private final boolean[] isSpecialByte = new boolean[1 << Byte.SIZE];
     private final ByteWriter line = new ByteWriter();
 
     public CopyEncoder(CopyOptions options, List<ResultColumn> columns, ZoneId timeZone) {
         this.options = options;
         this.columns = columns;
+        this.types = columns.stream().map(ResultColumn::type).toArray(SqlType[]::new);
         this.timeZone = timeZone;
+        this.nullMarker = options.nullString().getBytes(UTF_8);
+        (isCsv() ? "\r\n" : TextCopyDecoder.CONTROL_CHARACTERS)
+                .chars()
+                .forEach(character -> isSpecialByte[character] = true);
+        isSpecialByte[isCsv() ? options.quote() : '\\'] = true;
+        isSpecialByte[options.delimiter()] = true;
     }
 
     public void writeStart(ByteWriter out) {
@@ -33,7 +46,9 @@ public final class CopyEncoder {
             line.writeBytes(BinaryCopyDecoder.SIGNATURE);
             line.writeLong(0);
         } else if (options.hasHeader()) {
-            encodeLine(i -> columns.get(i).name());
+            encodeLine(
+                    columns.stream().map(ResultColumn::name).toArray(),
+                    Collections.nCopies(types.length, SqlType.TEXT).toArray(SqlType[]::new));
             flushLine(out);
         }
     }
@@ -42,9 +57,7 @@ public final class CopyEncoder {
         if (isBinary()) {
             BackendMessages.writeTuple(line, row, columns, FormatCodes.BINARY, timeZone);
         } else {
-            encodeLine(i -> row[i] == null
-                    ? null
-                    : TextFormat.format(row[i], columns.get(i).type(), timeZone));
+            encodeLine(row, types);
         }
         flushLine(out);
     }
@@ -62,52 +75,72 @@ public final class CopyEncoder {
         line.reset();
     }
 
-    private void encodeLine(IntFunction<@Nullable String> fields) {
-        for (int i = 0; i < columns.size(); i++) {
+    /** Writes each field as it is, and rewrites the few that need escapes or quotes. */
+    private void encodeLine(Object[] values, SqlType[] valueTypes) {
+        for (int i = 0; i < valueTypes.length; i++) {
             if (i > 0) {
                 line.writeByte(options.delimiter());
             }
-            String text = fields.apply(i);
-            if (text == null) {
-                line.writeBytes(options.nullString().getBytes(UTF_8));
-            } else if (options.format() == CopyOptions.Format.CSV) {
-                encodeCsvField(text);
-            } else {
-                encodeTextField(text);
+            if (values[i] == null) {
+                line.writeBytes(nullMarker);
+                continue;
+            }
+            int start = line.size();
+            TextFormat.write(line, values[i], valueTypes[i], timeZone);
+            if (hasSpecialByte(start) || (isCsv() && looksLikeMarker(start))) {
+                byte[] field = Arrays.copyOfRange(line.array(), start, line.size());
+                line.setSize(start);
+                if (isCsv()) {
+                    writeQuoted(field);
+                } else {
+                    writeEscaped(field);
+                }
             }
         }
         line.writeByte('\n');
     }
 
-    private void encodeTextField(String text) {
-        for (byte current : text.getBytes(UTF_8)) {
-            int controlIndex = current < ' ' ? TextCopyDecoder.CONTROL_CHARACTERS.indexOf(current) : -1;
-            if (controlIndex >= 0 || current == '\\' || current == options.delimiter()) {
+    private boolean hasSpecialByte(int fieldStart) {
+        byte[] bytes = line.array();
+        for (int offset = fieldStart; offset < line.size(); offset++) {
+            if (isSpecialByte[bytes[offset] & 0xFF]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean looksLikeMarker(int fieldStart) {
+        return fieldEquals(fieldStart, nullMarker) || (types.length == 1 && fieldEquals(fieldStart, END_MARKER));
+    }
+
+    private boolean fieldEquals(int fieldStart, byte[] marker) {
+        return Arrays.equals(line.array(), fieldStart, line.size(), marker, 0, marker.length);
+    }
+
+    private void writeEscaped(byte[] field) {
+        for (byte current : field) {
+            int controlIndex = TextCopyDecoder.CONTROL_CHARACTERS.indexOf(current);
+            if (isSpecialByte[current & 0xFF]) {
                 line.writeByte('\\');
             }
             line.writeByte(controlIndex >= 0 ? TextCopyDecoder.ESCAPE_LETTERS.charAt(controlIndex) : current);
         }
     }
 
-    private void encodeCsvField(String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        boolean needsQuotes = text.equals(options.nullString()) || (columns.size() == 1 && text.equals("\\."));
-        for (byte current : bytes) {
-            needsQuotes |=
-                    current == options.delimiter() || current == options.quote() || current == '\n' || current == '\r';
-        }
-        if (!needsQuotes) {
-            line.writeBytes(bytes);
-            return;
-        }
+    private void writeQuoted(byte[] field) {
         line.writeByte(options.quote());
-        for (byte current : bytes) {
+        for (byte current : field) {
             if (current == options.quote() || current == options.escape()) {
                 line.writeByte(options.escape());
             }
             line.writeByte(current);
         }
         line.writeByte(options.quote());
+    }
+
+    private boolean isCsv() {
+        return options.format() == CopyOptions.Format.CSV;
     }
 
     private boolean isBinary() {

@@ -47,7 +47,7 @@ final class OperatorFactory {
 
     /** Creates an operator from which at most {@code rowLimit} rows are read. */
     private Operator createOperator(Plan plan, long rowLimit) {
-        ScanQuery query = ScanQuery.match(plan);
+        ScanQuery query = scans.matchScan(plan);
         if (query != null) {
             return createScan(query);
         }
@@ -78,6 +78,11 @@ final class OperatorFactory {
     }
 
     private Operator createScan(ScanQuery query) {
+        RowSource outputs = scans.openOutputs(query);
+        if (outputs != null) {
+            Operator rows = readSource(outputs);
+            return createLimit(query.limit(), query.offset(), _ -> rows);
+        }
         List<SortKey> order = query.order().isEmpty() || scans.isOrdered(query) ? List.of() : query.order();
         return addProjection(
                 createLimit(
@@ -116,7 +121,7 @@ final class OperatorFactory {
 
     /** Returns an operator that merges partial aggregates from the storage, or null if the storage computes none. */
     private @Nullable Operator pushAggregate(Plan.Aggregate node) {
-        ScanQuery query = ScanQuery.match(node.input());
+        ScanQuery query = scans.matchScan(node.input());
         if (query == null
                 || !(query.scan() instanceof Plan.TableScan)
                 || query.limit() != null

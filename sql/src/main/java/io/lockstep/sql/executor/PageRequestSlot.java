@@ -20,6 +20,10 @@ public final class PageRequestSlot {
         }
     }
 
+    public void cancel() {
+        callbacks = null;
+    }
+
     public boolean isWaiting() {
         return callbacks != null;
     }

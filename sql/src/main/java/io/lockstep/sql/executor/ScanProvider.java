@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,16 @@ public interface ScanProvider {
      * does not select; columns that it does not reference may be null.
      */
     RowSource openScan(ScanQuery query);
+
+    /** Returns {@link ScanQuery#match}, which a provider may keep between executions. */
+    default @Nullable ScanQuery matchScan(Plan plan) {
+        return ScanQuery.match(plan);
+    }
+
+    /** Opens the result of {@code query} before its offset and limit, or returns null if it needs {@link #openScan}. */
+    default @Nullable RowSource openOutputs(ScanQuery query) {
+        return null;
+    }
 
     /** Returns whether {@link #openScan} yields the rows in the order of {@code query}, so that a LIMIT can stop it. */
     default boolean isOrdered(ScanQuery query) {

@@ -68,7 +68,7 @@ public final class TextFormat {
                 type.kind() == TypeKind.BPCHAR && type.typmod() >= 0
                         ? text + " ".repeat(Math.max(0, type.maxLength() - text.codePointCount(0, text.length())))
                         : text;
-            case Long number -> type.category() == 'D' ? formatDateTime(number, type.kind(), zone) : number.toString();
+            case Long number -> formatLong(number, type.kind(), zone);
             case BigDecimal number -> number.toPlainString();
             case Double number -> NumberText.formatFloatingPoint(number, type.kind());
             case Boolean flag -> flag ? "t" : "f";
@@ -81,15 +81,29 @@ public final class TextFormat {
         };
     }
 
-    private static String formatDateTime(long value, TypeKind kind, ZoneId zone) {
+    /** Appends {@link #format} as UTF-8, without a string in between for integers, dates and times. */
+    public static void write(ByteWriter output, Object value, SqlType type, ZoneId zone) {
+        if (value instanceof Long number) {
+            output.setSize(writeLong(output.reserve(AsciiWriter.MAX_LENGTH), output.size(), number, type.kind(), zone));
+        } else {
+            output.writeBytes(format(value, type, zone).getBytes(UTF_8));
+        }
+    }
+
+    private static String formatLong(long value, TypeKind kind, ZoneId zone) {
         byte[] buffer = new byte[AsciiWriter.MAX_LENGTH];
-        int length = switch (kind) {
-            case DATE -> AsciiWriter.writeDate(buffer, 0, value);
-            case TIME -> AsciiWriter.writeTime(buffer, 0, value);
-            case TIMESTAMP -> AsciiWriter.writeTimestamp(buffer, 0, value);
-            default -> AsciiWriter.writeTimestampTz(buffer, 0, value, DateTimes.getOffsetSeconds(value, zone));
+        return new String(buffer, 0, writeLong(buffer, 0, value, kind, zone), US_ASCII);
+    }
+
+    private static int writeLong(byte[] buffer, int offset, long value, TypeKind kind, ZoneId zone) {
+        return switch (kind) {
+            case DATE -> AsciiWriter.writeDate(buffer, offset, value);
+            case TIME -> AsciiWriter.writeTime(buffer, offset, value);
+            case TIMESTAMP -> AsciiWriter.writeTimestamp(buffer, offset, value);
+            case TIMESTAMPTZ ->
+                AsciiWriter.writeTimestampTz(buffer, offset, value, DateTimes.getOffsetSeconds(value, zone));
+            default -> AsciiWriter.writeLong(buffer, offset, value);
         };
-        return new String(buffer, 0, length, US_ASCII);
     }
 
     private static String checkText(String text) {
