@@ -2,51 +2,82 @@ package io.lockstep.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Divides the memory limit of a node process among the heap, socket buffers, the state stores and the JVM itself. */
-public record MemoryPlan(long processBytes) {
+/** Divides the memory limit of a node process among the roles, socket buffers, the state stores and the JVM itself. */
+public record MemoryPlan(long processBytes, List<Role> roles) {
     private static final long MIN_PROCESS_BYTES = 512L << 20;
     private static final long MIN_JVM_OVERHEAD_BYTES = 240L << 20;
     private static final long MAX_JVM_OVERHEAD_BYTES = 400L << 20;
 
     /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/tail-latency.md. */
-    private static final long MIN_ZGC_HEAP_BYTES = 4L << 30;
+    private static final long MIN_ZGC_PROCESS_BYTES = 6L << 30;
+
+    /** Divides {@code totalBytes} between the views, which are in native memory, and the heap. */
+    public record Shares(long totalBytes, List<Role> roles) {
+        /** Returns what {@code role} may keep. The rest is for the shared log, the audit and the collector. */
+        public long getBudget(Role role) {
+            int totalWeight = Stream.concat(roles.stream(), Stream.of(role, Role.GATEWAY))
+                    .distinct()
+                    .mapToInt(Shares::getWeight)
+                    .sum();
+            // Views need no room for the collector.
+            return totalBytes * (roles.contains(Role.VIEW) ? 67 : 60) / 100 * getWeight(role) / totalWeight;
+        }
+
+        public long heapBytes() {
+            return totalBytes - (roles.contains(Role.VIEW) ? getBudget(Role.VIEW) : 0);
+        }
+
+        /** Returns the part of the heap for the shared log's cache and index. */
+        public long replicationBytes() {
+            return totalBytes * 6 / 100;
+        }
+
+        public long auditBytes() {
+            return totalBytes * 7 / 100;
+        }
+
+        private static int getWeight(Role role) {
+            return switch (role) {
+                case CONTROLLER -> 2;
+                case SHARD -> 18;
+                case PROJECTOR -> 15;
+                case VIEW -> 70;
+                case GATEWAY -> 10;
+            };
+        }
+    }
 
     public MemoryPlan {
         checkArgument(
                 processBytes >= MIN_PROCESS_BYTES, "a node needs at least 512m of memory, not %sm", processBytes >> 20);
     }
 
-    public long heapBytes() {
-        return computeShare(70);
-    }
-
-    /** Returns the part of the heap for the shared log's cache and index. */
-    public long replicationBytes() {
-        return heapBytes() / 16;
+    public Shares shares() {
+        return new Shares(computeShare(roles.contains(Role.VIEW) ? 76 : 70), roles);
     }
 
     public long stateStoreBytes() {
         // G1 keeps its own tables outside the heap.
-        return computeShare(usesZgc() ? 15 : 8);
+        return computeShare(usesZgc() ? 13 : 8);
     }
 
     public List<String> toJvmOptions() {
+        long heapMebibytes = shares().heapBytes() >> 20;
         List<String> options = new ArrayList<>(
                 usesZgc() ? List.of("-XX:+UseZGC") : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
         Collections.addAll(
-                options,
-                "-Xms" + (heapBytes() >> 20) + "m",
-                "-Xmx" + (heapBytes() >> 20) + "m",
-                "-XX:+ExitOnOutOfMemoryError");
+                options, "-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-XX:+ExitOnOutOfMemoryError");
         return options;
     }
 
     private boolean usesZgc() {
-        return heapBytes() >= MIN_ZGC_HEAP_BYTES;
+        return processBytes >= MIN_ZGC_PROCESS_BYTES;
     }
 
     private long computeShare(int percent) {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires the roles of one node. The same class runs in a real process and in the simulator. */
 public final class Node {
-    private static final int AUDIT_HEAP_PERCENT = 8;
 
     private final NodeRuntime runtime;
     private final StateStoreFactory stores;
@@ -92,22 +91,22 @@ public final class Node {
         ClusterView cluster = joined.clusterView();
         StatusReporter reporter = joined.statusReporter();
         if (config.hasRole(Role.SHARD)) {
-            shardLanes.startShards(stores, cluster, reporter, config.getMemoryBudget(Role.SHARD));
+            shardLanes.startShards(stores, cluster, reporter, config.memory().getBudget(Role.SHARD));
         }
         if (config.hasRole(Role.PROJECTOR)) {
-            ProjectorHost projector =
-                    new ProjectorHost(runtime, stores, cluster, reporter, config.getMemoryBudget(Role.PROJECTOR));
+            ProjectorHost projector = new ProjectorHost(
+                    runtime, stores, cluster, reporter, config.memory().getBudget(Role.PROJECTOR));
             reporter.addCaughtUpCondition(projector::isCaughtUp);
         }
         LocalViews views = startViews(cluster, reporter);
-        AuditHost.start(runtime, cluster, config.heapBytes() * AUDIT_HEAP_PERCENT / 100);
+        AuditHost.start(runtime, cluster, config.memory().auditBytes());
         Gateway gateway = new Gateway(
                 runtime,
                 cluster,
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 secretRandom,
-                config.getMemoryBudget(Role.GATEWAY));
+                config.memory().getBudget(Role.GATEWAY));
         clientAcceptor = gateway::accept;
         controller = joined;
     }
@@ -116,7 +115,8 @@ public final class Node {
         if (!config.hasRole(Role.VIEW)) {
             return LocalViews.NONE;
         }
-        ViewHost views = new ViewHost(runtime, cluster, reporter, stores, config.getMemoryBudget(Role.VIEW));
+        ViewHost views =
+                new ViewHost(runtime, cluster, reporter, stores, config.memory().getBudget(Role.VIEW));
         reporter.addCaughtUpCondition(views::isCaughtUp);
         return views;
     }

@@ -102,7 +102,8 @@ public final class NodeProcess {
     }
 
     private static int chooseShardLaneCount(ProcessConfig config) {
-        long memoryBytes = config.node().hasRole(Role.SHARD) ? config.node().getMemoryBudget(Role.SHARD) : 0;
+        long memoryBytes =
+                config.node().hasRole(Role.SHARD) ? config.node().memory().getBudget(Role.SHARD) : 0;
         return (int) Math.max(
                 1, Math.min(config.loopCount() / ShardLane.LANE_STRIDE, memoryBytes / MIN_BYTES_PER_SHARD_LANE));
     }

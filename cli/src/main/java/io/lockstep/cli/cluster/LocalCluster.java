@@ -9,6 +9,7 @@ import io.lockstep.cli.node.ClusterShapeOptions;
 import io.lockstep.cli.node.DataLossOption;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.cli.node.PropertyFiles;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.server.MemoryPlan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -204,7 +205,8 @@ public final class LocalCluster {
         return new MemoryPlan(
                 configured != null
                         ? Long.parseLong(configured)
-                        : Math.min(MAX_DEFAULT_MEMORY_BYTES, NodeCommand.getMachineMemoryBytes() / 2 / nodes.size()));
+                        : Math.min(MAX_DEFAULT_MEMORY_BYTES, NodeCommand.getMachineMemoryBytes() / 2 / nodes.size()),
+                List.of(Role.values()));
     }
 
     private Properties createNodeConfig(int nodeId) {

@@ -182,7 +182,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        MemoryPlan memory = new MemoryPlan(memoryBytes != null ? memoryBytes : getMachineMemoryBytes() * 8 / 10);
+        MemoryPlan memory = new MemoryPlan(memoryBytes != null ? memoryBytes : getMachineMemoryBytes() * 8 / 10, roles);
         if (printsJvmOptions) {
             System.out.println(String.join(
                     " ",
@@ -224,8 +224,9 @@ public final class NodeCommand implements Callable<Integer> {
                 initialNodeCount != null ? initialNodeCount : seeds.size(),
                 shape.toSettings(),
                 Gateway.createInitialCatalog(readSecret("password", passwordFile), new SecureRandom()),
-                memory.heapBytes(),
-                dataLoss.applyTo(ReplicationOptions.forMemoryBudget(memory.replicationBytes())));
+                memory.shares(),
+                dataLoss.applyTo(
+                        ReplicationOptions.forMemoryBudget(memory.shares().replicationBytes())));
         PeerSettings peers = new PeerSettings(
                 nodeId,
                 descriptor.peerAddress(),

@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.server.MemoryPlan;
 import io.lockstep.server.Node;
 import io.lockstep.server.NodeConfig;
 import io.lockstep.simulation.SimulatedNode;
@@ -41,7 +42,7 @@ final class SimulatedCluster {
     private List<Integer> nodeIds;
     private final ClusterSettings settings;
     private ReplicationOptions replication;
-    private final long heapBytes;
+    private final long memoryBytes;
     private final boolean hasDedicatedRoles;
     private final Map<Integer, Node> nodes = new HashMap<>();
 
@@ -62,16 +63,16 @@ final class SimulatedCluster {
         // The small log is truncated within a run, so that replicas need snapshots and streams lose their input.
         this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
         // The small heap makes every cache evict.
-        this.heapBytes = simulation.drawElement(List.of(1 << 20, 32 << 20));
+        this.memoryBytes = simulation.drawElement(List.of(1 << 20, 32 << 20));
         this.hasDedicatedRoles = nodeIds.size() > SEED_IDS.size() + 1 && simulation.drawBoolean(0.4);
-        LOG.info("{} nodes of {} bytes, {}, {}", nodeIds.size(), heapBytes, settings, replication);
+        LOG.info("{} nodes of {} bytes, {}, {}", nodeIds.size(), memoryBytes, settings, replication);
     }
 
     SimulatedCluster(Simulation simulation, int nodeCount, ClusterSettings settings) {
         this.simulation = simulation;
         this.nodeIds = IntStream.range(0, nodeCount).boxed().toList();
         this.settings = settings;
-        this.heapBytes = 32 << 20;
+        this.memoryBytes = 32 << 20;
         this.replication = ReplicationOptions.forMemoryBudget(1 << 20);
         this.hasDedicatedRoles = false;
     }
@@ -125,8 +126,14 @@ final class SimulatedCluster {
         int shardLaneCount = 1 + nodeId * settings.shardCount() % 3;
         NodeDescriptor descriptor = new NodeDescriptor(
                 nodeId, listRoles(nodeId), host, host + ":1", host + ":2", host + ":3", shardLaneCount);
-        NodeConfig config =
-                new NodeConfig(descriptor, SEED_IDS, nodeIds.size(), settings, Catalog.EMPTY, heapBytes, replication);
+        NodeConfig config = new NodeConfig(
+                descriptor,
+                SEED_IDS,
+                nodeIds.size(),
+                settings,
+                Catalog.EMPTY,
+                new MemoryPlan.Shares(memoryBytes, descriptor.roles()),
+                replication);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
             nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config, simulation.random()));
@@ -140,7 +147,7 @@ final class SimulatedCluster {
         nodeIds.forEach(nodeId -> simulation.node(nodeId).crash());
         nodeIds =
                 nodeIds.stream().filter(nodeId -> !lostNodeIds.contains(nodeId)).toList();
-        replication = ReplicationOptions.forMemoryBudget(heapBytes / 16);
+        replication = ReplicationOptions.forMemoryBudget(memoryBytes / 16);
         replication = lostNodeIds.isEmpty() ? replication : replication.withUnsafeAcceptDataLoss(lostNodeIds);
     }
 

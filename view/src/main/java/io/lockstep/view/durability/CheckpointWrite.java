@@ -50,7 +50,7 @@ final class CheckpointWrite {
         for (VersionedTable table : tables.listTables()) {
             BlockTable.Capture capture = table.getBlocks().captureCheckpoint(diskId);
             Function<long[], TableManifest> buildManifest = table.captureManifest();
-            diskId += capture.dirtyAddresses().length;
+            diskId += capture.dirtyHandles().length;
             captures.add(capture);
             manifests.add(() -> buildManifest.apply(capture.diskIds()));
         }
@@ -103,7 +103,7 @@ final class CheckpointWrite {
             index--;
         }
         BlockTable.Capture capture = captures.get(index);
-        return arena.copyBlock(capture.dirtyAddresses()[(int) (diskId - capture.firstDiskId())]);
+        return arena.copyBlock(capture.dirtyHandles()[(int) (diskId - capture.firstDiskId())]);
     }
 
     private byte[] copyRootBlock(byte[] encoded, long diskId) {

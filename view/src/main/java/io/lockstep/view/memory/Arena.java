@@ -1,75 +1,83 @@
 package io.lockstep.view.memory;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.NativeMemory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.Reference;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
- * Allocates variable-size blocks inside large byte arrays, so that replacing a block costs the collector nothing. It is
- * a segregated-fit allocator that coalesces free neighbours. One thread allocates and frees; any thread may read.
+ * Allocates variable-size blocks in native memory. One thread allocates and frees; any thread may read a block until it
+ * is freed or the arena becomes unreachable.
  *
- * <pre>
- * allocated region   int size and flags, int block length, block
- * free region        int size and flags, int unused, long next, long previous, ..., int size
- * </pre>
- *
- * An address is positive: the slab index in the high half and the offset of the block in the low half.
+ * <p>A block is named by a positive <em>handle</em>: its address, a multiple of eight, in the low 48 bits and its
+ * length above. So a reader can fetch all its cache lines at once, and freeing it touches none of them.
  */
 public final class Arena {
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-    private static final long NONE = 0;
-    private static final int HEADER_BYTES = 8;
-    private static final int ALIGNMENT = 16;
-    private static final int MIN_REGION_BYTES = 32;
-    private static final int IS_FREE = 1;
-    private static final int IS_PREVIOUS_FREE = 2;
-    private static final int NEXT_LINK = 0;
-    private static final int PREVIOUS_LINK = Long.BYTES;
-    /** Smaller regions have one bin per size, and larger ones eight bins per power of two. */
-    private static final int EXACT_BIN_LIMIT = 4096;
+    private static final int ADDRESS_BITS = 48;
 
-    private static final int SUBDIVISION_BITS = 3;
+    /** A block of at least this length stores its length in the four bytes before it. */
+    private static final int MAX_HANDLE_LENGTH = Short.MAX_VALUE;
 
-    /** Leaves room for the array header, so that a slab fills whole collector regions. */
-    private static final int ARRAY_HEADER_BYTES = 32;
+    private static final int HEADER_BYTES = RegionAllocator.HEADER_BYTES + Integer.BYTES;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_RECENT_REGIONS_PER_BIN = 128;
+    private static final int RECENT_BYTES_PER_SLAB_DIVISOR = 8;
 
-    private final int slabCapacity;
-    private final long[] binHeads = new long[getBin(Integer.MAX_VALUE) + 1];
+    private final RegionAllocator regions;
 
-    private final BitSet nonEmptyBins = new BitSet();
-    private final BitSet usedSlabs = new BitSet();
-    private volatile byte[][] slabs = new byte[16][];
+    /** Stacks of freed regions by bin. Reusing one needs no coalescing, and it is often still in the CPU cache. */
+    private final LongArrayList[] recentRegions = new LongArrayList[RegionAllocator.getBin(MAX_HANDLE_LENGTH) + 1];
+
+    private final int maxRecentBytes;
+    private int recentBytes;
     private long allocatedBytes;
-    private long reservedBytes;
 
     /** Creates an arena that grows by {@code slabBytes}, a power of two. A larger block gets a slab of its own. */
     public Arena(int slabBytes) {
-        slabCapacity = slabBytes - ARRAY_HEADER_BYTES - ALIGNMENT;
+        regions = new RegionAllocator(slabBytes);
+        maxRecentBytes = slabBytes / RECENT_BYTES_PER_SLAB_DIVISOR;
+        Arrays.setAll(recentRegions, _ -> new LongArrayList());
     }
 
-    public byte[] getSlab(long address) {
-        return slabs[(int) (address >>> Integer.SIZE)];
+    public static long getAddress(long handle) {
+        return handle & ((1L << ADDRESS_BITS) - 1);
     }
 
-    public static int getOffset(long address) {
-        return (int) address;
+    public static int getLength(long handle) {
+        int length = (int) (handle >>> ADDRESS_BITS);
+        return length < MAX_HANDLE_LENGTH ? length : NativeMemory.getInt(getAddress(handle) - Integer.BYTES);
     }
 
-    public static int getLength(byte[] slab, int offset) {
-        return (int) INTS.get(slab, offset - Integer.BYTES);
+    /**
+     * Loads the cache lines of a block's first {@code maxBytes} with independent reads, so that their misses overlap
+     * with each other and with those of the next call. The caller must store the result, or the compiler removes them.
+     */
+    public static int prefetch(long handle, int maxBytes) {
+        long address = getAddress(handle);
+        long end = address + Math.min((int) (handle >>> ADDRESS_BITS), maxBytes);
+        int sum = 0;
+        // This is not a counted loop, which the compiler would split and unroll for long runs.
+        for (; address < end; address = (address | (CACHE_LINE_BYTES - 1)) + 1) {
+            sum += NativeMemory.getByte(address);
+        }
+        return sum;
     }
 
-    public int getLength(long address) {
-        return getLength(getSlab(address), getOffset(address));
+    /** Appends the first {@code length} bytes of a block to {@code target}. */
+    public void copyTo(long handle, int length, ByteWriter target) {
+        try {
+            NativeMemory.copyToArray(getAddress(handle), target.reserve(length), target.size(), length);
+            target.setSize(target.size() + length);
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
-    public byte[] copyBlock(long address) {
-        return Arrays.copyOfRange(getSlab(address), getOffset(address), getOffset(address) + getLength(address));
+    public byte[] copyBlock(long handle) {
+        var block = new ByteWriter(getLength(handle));
+        copyTo(handle, getLength(handle), block);
+        return block.array();
     }
 
     public long getAllocatedBytes() {
@@ -78,148 +86,63 @@ public final class Arena {
 
     /** Returns the total size of the slabs. */
     public long getReservedBytes() {
-        return reservedBytes;
+        return regions.getReservedBytes();
     }
 
-    /** Copies a range of {@code source} into a new block and returns its address. */
+    /** Copies a range of {@code source} into a new block and returns its handle. */
     public long allocate(byte[] source, int offset, int length) {
-        int size = roundUpToBin(Math.max(MIN_REGION_BYTES, length + HEADER_BYTES));
-        long address = carveRegion(size);
-        allocatedBytes += getSize(address);
-        byte[] slab = getSlab(address);
-        INTS.set(slab, getOffset(address) - Integer.BYTES, length);
-        System.arraycopy(source, offset, slab, getOffset(address), length);
-        return address;
+        long handle = allocate(length);
+        NativeMemory.copyFromArray(source, offset, getAddress(handle), length);
+        return handle;
+    }
+
+    /** Returns the handle of a new block with undefined content. */
+    public long allocate(int length) {
+        int size = getRegionSize(length);
+        int bin = RegionAllocator.getBin(size);
+        long region;
+        if (bin < recentRegions.length && !recentRegions[bin].isEmpty()) {
+            region = recentRegions[bin].removeLong(recentRegions[bin].size() - 1);
+            recentBytes -= size;
+        } else {
+            region = regions.allocate(size);
+        }
+        allocatedBytes += size;
+        if (length >= MAX_HANDLE_LENGTH) {
+            NativeMemory.setInt(region + RegionAllocator.HEADER_BYTES, length);
+        }
+        return ((long) Math.min(length, MAX_HANDLE_LENGTH) << ADDRESS_BITS) | (region + HEADER_BYTES);
     }
 
     /** Frees a block that no reader can reach. */
-    public void free(long address) {
-        checkState((getHeader(address) & IS_FREE) == 0, "block %s is already free", address);
-        int size = getSize(address);
+    public void free(long handle) {
+        int size = getRegionSize(getLength(handle));
+        int bin = RegionAllocator.getBin(size);
+        long region = getAddress(handle) - HEADER_BYTES;
         allocatedBytes -= size;
-        int header = getHeader(address);
-        long start = address;
-        if ((getHeader(address + size) & IS_FREE) != 0) {
-            size += unlink(address + size);
-        }
-        if ((header & IS_PREVIOUS_FREE) != 0) {
-            start -= (int) INTS.get(getSlab(address), getOffset(address) - HEADER_BYTES - Integer.BYTES);
-            size += unlink(start);
-        }
-        boolean isSlabEmpty = size == getSlab(start).length - ALIGNMENT;
-        if (isSlabEmpty && reservedBytes - allocatedBytes > 2L * slabCapacity) {
-            releaseSlab((int) (start >>> Integer.SIZE));
+        if (bin >= recentRegions.length || recentRegions[bin].size() == MAX_RECENT_REGIONS_PER_BIN) {
+            regions.free(region);
         } else {
-            addFreeRegion(start, size);
+            recentRegions[bin].add(region);
+            recentBytes += size;
+        }
+        // Recent regions keep their slabs reserved, so a shrinking arena retains fewer.
+        if (recentBytes > Math.min(maxRecentBytes, allocatedBytes / RECENT_BYTES_PER_SLAB_DIVISOR)) {
+            freeRecentRegions();
         }
     }
 
-    private long carveRegion(int size) {
-        long address = takeFreeRegion(size);
-        int regionSize = getSize(address);
-        if (regionSize - size >= MIN_REGION_BYTES) {
-            setHeader(address, size);
-            addFreeRegion(address + size, regionSize - size);
-        } else {
-            setHeader(address, regionSize);
-            setHeader(address + regionSize, getHeader(address + regionSize) & ~IS_PREVIOUS_FREE);
+    /** Returns the memory that a block of {@code length} bytes occupies. */
+    public static int getRegionSize(int length) {
+        return RegionAllocator.roundUpToBin(length + HEADER_BYTES);
+    }
+
+    private void freeRecentRegions() {
+        for (LongArrayList stack : recentRegions) {
+            while (!stack.isEmpty()) {
+                regions.free(stack.popLong());
+            }
         }
-        return address;
-    }
-
-    private long takeFreeRegion(int size) {
-        int bin = nonEmptyBins.nextSetBit(getBin(size));
-        if (bin < 0) {
-            return addSlab(Math.max(size, slabCapacity));
-        }
-        long address = binHeads[bin];
-        unlink(address);
-        return address;
-    }
-
-    private long addSlab(int capacity) {
-        int index = usedSlabs.nextClearBit(0);
-        usedSlabs.set(index);
-        byte[][] updated = index < slabs.length ? slabs : Arrays.copyOf(slabs, index * 2);
-        // The zero bytes after the capacity look like an allocated region, which stops coalescing.
-        updated[index] = new byte[capacity + ALIGNMENT];
-        slabs = updated;
-        reservedBytes += updated[index].length;
-        long address = ((long) index << Integer.SIZE) + HEADER_BYTES;
-        setHeader(address, capacity);
-        return address;
-    }
-
-    private void releaseSlab(int index) {
-        reservedBytes -= slabs[index].length;
-        slabs[index] = new byte[0];
-        usedSlabs.clear(index);
-    }
-
-    private void addFreeRegion(long address, int size) {
-        setHeader(address, size | IS_FREE);
-        INTS.set(getSlab(address), getOffset(address) + size - HEADER_BYTES - Integer.BYTES, size);
-        setHeader(address + size, getHeader(address + size) | IS_PREVIOUS_FREE);
-        int bin = getBin(size);
-        long next = binHeads[bin];
-        setLink(address, NEXT_LINK, next);
-        setLink(address, PREVIOUS_LINK, NONE);
-        if (next == NONE) {
-            nonEmptyBins.set(bin);
-        } else {
-            setLink(next, PREVIOUS_LINK, address);
-        }
-        binHeads[bin] = address;
-    }
-
-    /** Removes a free region from its bin and returns its size. */
-    private int unlink(long address) {
-        int size = getSize(address);
-        long next = (long) LONGS.get(getSlab(address), getOffset(address) + NEXT_LINK);
-        long previous = (long) LONGS.get(getSlab(address), getOffset(address) + PREVIOUS_LINK);
-        if (next != NONE) {
-            setLink(next, PREVIOUS_LINK, previous);
-        }
-        if (previous != NONE) {
-            setLink(previous, NEXT_LINK, next);
-        } else {
-            binHeads[getBin(size)] = next;
-            nonEmptyBins.set(getBin(size), next != NONE);
-        }
-        return size;
-    }
-
-    private static int getBin(int size) {
-        int shift = getBinWidthShift(size);
-        return size < EXACT_BIN_LIMIT
-                ? size >> shift
-                : EXACT_BIN_LIMIT / ALIGNMENT + (shift << SUBDIVISION_BITS) + (size >> shift);
-    }
-
-    /** Returns the smallest size of a bin, so that a freed region can serve the next request of the same size. */
-    private static int roundUpToBin(int size) {
-        int width = 1 << getBinWidthShift(size);
-        return (size + width - 1) & -width;
-    }
-
-    private static int getBinWidthShift(int size) {
-        return Integer.numberOfTrailingZeros(
-                size < EXACT_BIN_LIMIT ? ALIGNMENT : Integer.highestOneBit(size) >> SUBDIVISION_BITS);
-    }
-
-    private int getSize(long address) {
-        return getHeader(address) & -ALIGNMENT;
-    }
-
-    private int getHeader(long address) {
-        return (int) INTS.get(getSlab(address), getOffset(address) - HEADER_BYTES);
-    }
-
-    private void setHeader(long address, int header) {
-        INTS.set(getSlab(address), getOffset(address) - HEADER_BYTES, header);
-    }
-
-    private void setLink(long address, int link, long target) {
-        LONGS.set(getSlab(address), getOffset(address) + link, target);
+        recentBytes = 0;
     }
 }

@@ -5,11 +5,15 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Frees a replaced block once every reader that could have loaded its address has finished. */
+/** Frees a replaced block once every reader that could have loaded its handle has finished. */
 public final class EpochReclaimer {
     private static final long IDLE = Long.MAX_VALUE;
+
+    // A finished checkpoint or a dropped view retires very many blocks, so one call frees only a part of a long
+    // backlog.
+    private static final int MIN_FREES_PER_CALL = 4096;
+    private static final int BACKLOG_DIVISOR = 32;
 
     /** The retired blocks before {@code endSequence} were unreachable when {@code epoch} ended. */
     private record Batch(long epoch, long endSequence) {}
@@ -19,9 +23,10 @@ public final class EpochReclaimer {
     private final Arena arena;
     private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
     private final Queue<Guard> guards = new ConcurrentLinkedQueue<>();
-    private final LongArrayList retiredAddresses = new LongArrayList();
+    private final LongArrayList retiredHandles = new LongArrayList();
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private final AtomicLong epoch = new AtomicLong();
+    private long unreachableCount;
     private long freedCount;
 
     public EpochReclaimer(Arena arena) {
@@ -39,9 +44,9 @@ public final class EpochReclaimer {
         return guard;
     }
 
-    /** Takes a block whose address the writer has unpublished. */
-    public void retire(long address) {
-        retiredAddresses.add(address);
+    /** Takes a block whose handle the writer has unpublished. */
+    public void retire(long handle) {
+        retiredHandles.add(handle);
     }
 
     /** Runs {@code task} when the blocks retired so far are freed. */
@@ -51,23 +56,25 @@ public final class EpochReclaimer {
 
     /** Ends the current epoch and frees what no reader can still use. Only the writer calls it. */
     public void reclaim() {
-        if (retiredAddresses.isEmpty()) {
+        if (retiredHandles.isEmpty()) {
             return;
         }
-        batches.add(new Batch(epoch.getAndIncrement(), freedCount + retiredAddresses.size()));
+        batches.add(new Batch(epoch.getAndIncrement(), freedCount + retiredHandles.size()));
         long oldestEpoch = IDLE;
         for (Guard guard : guards) {
-            oldestEpoch = Math.min(oldestEpoch, guard.paddedEpoch.get(Guard.EPOCH_INDEX));
+            oldestEpoch = Math.min(oldestEpoch, guard.enteredEpoch.get());
         }
-        int freeableCount = 0;
+
         while (!batches.isEmpty() && batches.getFirst().epoch() < oldestEpoch) {
-            freeableCount = (int) (batches.removeFirst().endSequence() - freedCount);
+            unreachableCount = batches.removeFirst().endSequence();
         }
-        for (int i = 0; i < freeableCount; i++) {
-            arena.free(retiredAddresses.getLong(i));
+        int end = (int) (unreachableCount - freedCount);
+        int start = Math.max(0, end - Math.max(MIN_FREES_PER_CALL, end / BACKLOG_DIVISOR));
+        for (int i = start; i < end; i++) {
+            arena.free(retiredHandles.getLong(i));
         }
-        retiredAddresses.removeElements(0, freeableCount);
-        freedCount += freeableCount;
+        retiredHandles.removeElements(start, end);
+        freedCount += end - start;
         while (!deferredTasks.isEmpty() && deferredTasks.getFirst().epoch() < oldestEpoch) {
             deferredTasks.removeFirst().task().run();
         }
@@ -75,21 +82,18 @@ public final class EpochReclaimer {
 
     /** Keeps the blocks that one reader finds between {@link #enter} and {@link #exit} from being reused. */
     public final class Guard implements AutoCloseable {
-        /** The unused elements keep other data off the cache line of the epoch. */
-        private static final int EPOCH_INDEX = 8;
-
-        private final AtomicLongArray paddedEpoch = new AtomicLongArray(2 * EPOCH_INDEX);
+        private final PaddedLong enteredEpoch = new PaddedLong();
 
         private Guard() {
             exit();
         }
 
         public void enter() {
-            paddedEpoch.set(EPOCH_INDEX, epoch.get());
+            enteredEpoch.set(epoch.get());
         }
 
         public void exit() {
-            paddedEpoch.setRelease(EPOCH_INDEX, IDLE);
+            enteredEpoch.setRelease(IDLE);
         }
 
         @Override

@@ -31,7 +31,7 @@ final class GuardedReader implements AutoCloseable {
     @Nullable
     Page read(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         int initialSize = output.size();
-        access.clearMiss();
+        access.reset();
         guard.enter();
         try {
             if (isValid(tables, cut)) {

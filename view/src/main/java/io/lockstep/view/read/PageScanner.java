@@ -63,9 +63,10 @@ final class PageScanner {
 
     private @Nullable ReadRequest scanRows(
             ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
-        cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse());
+        cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse(), cut);
+        rowEncoder.reset(program);
         while (true) {
-            boolean hasMore = fillBatch(program, cut);
+            boolean hasMore = fillBatch(program);
             batch.joinLookups(program, tables, cut);
             if (access.hasMissed()) {
                 return null;
@@ -89,24 +90,25 @@ final class PageScanner {
                         tables,
                         request,
                         cut,
-                        Arrays.copyOfRange(cursor.getBytes(), cursor.getKeyStart(), cursor.getRowEnd()),
+                        Arrays.copyOfRange(access.getBytes(), cursor.getKeyStart(), cursor.getRowEnd()),
                         false);
             }
         }
     }
 
     /** Returns false if the range is exhausted. */
-    private boolean fillBatch(ReadProgram program, long cut) {
+    private boolean fillBatch(ReadProgram program) {
+        cursor.releaseRows();
         batch.reset(program);
         long targetSize = program.filter != null
                 ? RowBatch.CAPACITY
                 : Math.min(RowBatch.CAPACITY, LongMath.saturatedAdd(remainingOffset, remainingLimit));
-        while (batch.size() < targetSize && entryCount < entryLimit) {
+        while (batch.size() < targetSize && !batch.isOversized() && entryCount < entryLimit) {
             if (!cursor.next()) {
                 return false;
             }
             entryCount++;
-            long weight = cursor.readWeight(cut);
+            long weight = cursor.readWeight();
             if (weight > 0) {
                 batch.add(cursor, weight);
             }
@@ -178,11 +180,11 @@ final class PageScanner {
     }
 
     private void throwFirstError(SortedTable errors, byte[] from, byte @Nullable [] to, long cut) {
-        cursor.open(errors, from, to, false);
+        cursor.open(errors, from, to, false, cut);
         while (cursor.next()) {
-            if (cursor.readWeight(cut) > 0) {
+            if (cursor.readWeight() > 0) {
                 var encoded = new ByteReader(
-                        cursor.getBytes(), cursor.getRowStart(), cursor.getRowEnd() - cursor.getRowStart());
+                        access.getBytes(), cursor.getRowStart(), cursor.getRowEnd() - cursor.getRowStart());
                 throw new SqlException(Codec.of(SqlError.class).read(encoded));
             }
         }

@@ -8,11 +8,14 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
-import io.lockstep.sql.type.SqlType;
+import io.lockstep.storage.RowCodec;
+import io.lockstep.view.table.LookupTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +26,11 @@ final class ReadProgram {
     /** Field {@code index} of the row of {@code source}. */
     record Field(int source, int index) {}
 
-    /** A look-up by {@code keyFields}. If {@code reusesKeys}, the previous join has the same ones. */
-    record Join(int lookupIndex, Field[] keyFields, boolean reusesKeys, boolean isInner) {}
+    /** Takes the row of {@code source} from one member of a lookup table. */
+    record Join(int source, int member, boolean isInner) {}
+
+    /** A search by {@code keyFields} in the table that holds lookup {@code lookupIndex}. */
+    record Probe(int lookupIndex, int memberCount, Field[] keyFields, Join[] joins) {}
 
     /** An expression over the combined row, of which it needs {@code inputColumns}, found at {@code inputFields}. */
     record Computation(Evaluator evaluator, int[] inputColumns, Field[] inputFields) {}
@@ -33,14 +39,25 @@ final class ReadProgram {
      * Adjacent result columns that are consecutive stored fields from {@code start}, or one computed column. With both,
      * the computation is needed only if the field is null.
      */
-    record Segment(@Nullable Field start, @Nullable Computation computation, FieldEncoder encoder) {}
+    record Segment(
+            int firstColumn,
+            int fieldCount,
+            @Nullable Field start,
+            @Nullable Computation computation) {}
 
     final RowEncoding encoding;
     final int columnCount;
     final int sourceCount;
     final int combinedWidth;
     final @Nullable Computation filter;
-    final Join[] joins;
+
+    /** The keys of each stage come from the spine or from earlier stages. */
+    final Probe[][] stages;
+
+    /** Stands in for the row of any lookup that has no match. */
+    final byte[] nullRow;
+
+    final @Nullable WireEncoder wireEncoder;
     final Segment[] segments;
     private final IndexLayout layout;
 
@@ -55,11 +72,16 @@ final class ReadProgram {
                 .toList();
         Expression predicate = Expressions.substituteColumns(shape.filter(), layout.outputs());
         filter = predicate.equals(Expressions.TRUE) ? null : compileComputation(predicate);
-        joins = compileJoins(Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs));
+        stages = compileStages(listNeededLookups(
+                Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs)));
+        nullRow = RowCodec.encode(new Object[combinedWidth - layout.spineColumnCount() + 1]);
+        wireEncoder = encoding instanceof RowEncoding.DataRows dataRows
+                ? new WireEncoder(Lists.transform(outputs, Expression::type), dataRows)
+                : null;
         segments = compileSegments(outputs);
     }
 
-    private Join[] compileJoins(BitSet neededColumns) {
+    private List<Integer> listNeededLookups(BitSet neededColumns) {
         List<Integer> lookupIndexes = new ArrayList<>();
         for (int i = layout.lookups().size() - 1; i >= 0; i--) {
             IndexLayout.Lookup lookup = layout.lookups().get(i);
@@ -71,18 +93,38 @@ final class ReadProgram {
                 lookup.referenceColumns().forEach(neededColumns::set);
             }
         }
-        Join[] compiled = new Join[lookupIndexes.size()];
-        for (int i = 0; i < compiled.length; i++) {
-            IndexLayout.Lookup lookup = layout.lookups().get(lookupIndexes.get(i));
-            Field[] keyFields =
-                    lookup.referenceColumns().stream().map(this::locateColumn).toArray(Field[]::new);
-            compiled[i] = new Join(
-                    lookupIndexes.get(i),
-                    keyFields,
-                    i > 0 && Arrays.equals(keyFields, compiled[i - 1].keyFields()),
-                    lookup.isInner());
+        return lookupIndexes;
+    }
+
+    private Probe[][] compileStages(List<Integer> neededLookups) {
+        int[] depthsBySource = new int[sourceCount];
+        Map<Integer, List<Probe>> probesByDepth = new TreeMap<>();
+        for (List<Integer> group : LookupTable.groupLookups(layout)) {
+            Field[] keyFields = layout.lookups().get(group.getFirst()).referenceColumns().stream()
+                    .map(this::locateColumn)
+                    .toArray(Field[]::new);
+            int depth = 1
+                    + Arrays.stream(keyFields)
+                            .mapToInt(field -> depthsBySource[field.source()])
+                            .max()
+                            .orElse(0);
+            group.forEach(index -> depthsBySource[index + 1] = depth);
+            Join[] joins = group.stream()
+                    .filter(neededLookups::contains)
+                    .map(index -> new Join(
+                            index + 1,
+                            group.indexOf(index),
+                            layout.lookups().get(index).isInner()))
+                    .toArray(Join[]::new);
+            if (joins.length > 0) {
+                probesByDepth
+                        .computeIfAbsent(depth, _ -> new ArrayList<>())
+                        .add(new Probe(group.getFirst(), group.size(), keyFields, joins));
+            }
         }
-        return compiled;
+        return probesByDepth.values().stream()
+                .map(probes -> probes.toArray(Probe[]::new))
+                .toArray(Probe[][]::new);
     }
 
     private Segment[] compileSegments(List<Expression> outputs) {
@@ -91,25 +133,25 @@ final class ReadProgram {
         for (int end = 1; end <= outputs.size(); end++) {
             if (end == outputs.size()
                     || !areConsecutive(findField(outputs.get(end - 1)), findField(outputs.get(end)))) {
-                List<SqlType> types = Lists.transform(outputs.subList(first, end), Expression::type);
-                compiled.add(compileSegment(outputs.get(first), FieldEncoder.create(encoding, first, types)));
+                compiled.add(compileSegment(first, outputs.get(first), end - first));
                 first = end;
             }
         }
         return compiled.toArray(Segment[]::new);
     }
 
-    private Segment compileSegment(Expression first, FieldEncoder encoder) {
+    private Segment compileSegment(int firstColumn, Expression first, int fieldCount) {
         if (first instanceof Expression.Column) {
-            return new Segment(findField(first), null, encoder);
+            return new Segment(firstColumn, fieldCount, findField(first), null);
         }
 
         return new Segment(
+                firstColumn,
+                fieldCount,
                 first instanceof Expression.Coalesce coalesce
                         ? findField(coalesce.operands().getFirst())
                         : null,
-                compileComputation(first),
-                encoder);
+                compileComputation(first));
     }
 
     private Computation compileComputation(Expression expression) {

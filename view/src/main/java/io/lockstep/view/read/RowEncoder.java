@@ -1,5 +1,8 @@
 package io.lockstep.view.read;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -8,14 +11,14 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.storage.RowCodec;
-import io.lockstep.view.memory.Arena;
 import io.lockstep.view.table.BlockAccess;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of a {@link RowBatch} in the {@link RowEncoding} of a program. */
 final class RowEncoder {
-    private static final byte DATA_ROW_TYPE = 'D';
+    private static final int FOLLOWS_PREVIOUS_FIELD = -1;
 
     /** A page must fit in one message, even as hexadecimal text. */
     private static final int MAX_COMPUTED_BYTES = 48 << 20;
@@ -26,6 +29,7 @@ final class RowEncoder {
     private final ByteWriter scratch = new ByteWriter();
     private EvaluationContext context = PortableContext.NONE;
     private long computedBytes;
+    private int[] fieldOffsets = {};
 
     RowEncoder(BlockAccess access, RowBatch batch) {
         this.access = access;
@@ -36,24 +40,35 @@ final class RowEncoder {
         context = value;
     }
 
+    /** Precedes the rows of each read. */
+    void reset(ReadProgram program) {
+        fieldOffsets = Ints.ensureCapacity(fieldOffsets, program.columnCount, 0);
+        Arrays.fill(fieldOffsets, 0, program.columnCount, FOLLOWS_PREVIOUS_FIELD);
+    }
+
     /** Appends a row, and returns false if the encoding omits it. */
     boolean writeRow(ReadProgram program, int row, ByteWriter output) {
         computedBytes = 0;
-        if (!(program.encoding instanceof RowEncoding.DataRows)) {
-            return writeStoredRow(program, row, output);
+        int computedStart = access.getSize();
+        for (ReadProgram.Segment segment : program.segments) {
+            fieldOffsets[segment.firstColumn()] = locateSegment(program, segment, row);
         }
-        output.writeByte(DATA_ROW_TYPE);
-        int lengthOffset = output.size();
-        output.writeInt(0);
-        output.writeShort(program.columnCount);
-        writeFields(program, row, output);
-        output.setInt(lengthOffset, output.size() - lengthOffset);
+        // The computed fields stay readable until the next row overwrites them.
+        access.truncate(computedStart);
+        if (program.wireEncoder == null) {
+            return writeStoredRow(program, output);
+        }
+        program.wireEncoder.writeRow(access.getBytes(), fieldOffsets, output);
         return true;
     }
 
-    private boolean writeStoredRow(ReadProgram program, int row, ByteWriter output) {
+    private boolean writeStoredRow(ReadProgram program, ByteWriter output) {
         storedRow.reset();
-        writeFields(program, row, storedRow);
+        byte[] bytes = access.getBytes();
+        for (ReadProgram.Segment segment : program.segments) {
+            int offset = fieldOffsets[segment.firstColumn()];
+            storedRow.writeBytes(bytes, offset, RowCodec.skipFields(bytes, offset, segment.fieldCount()) - offset);
+        }
         if (program.encoding instanceof RowEncoding.RowHashes) {
             output.writeLong(hashStoredRow());
             return true;
@@ -71,18 +86,14 @@ final class RowEncoder {
         return RowDigests.hashStoredRow(storedRow.array(), 0, storedRow.size(), scratch);
     }
 
-    private void writeFields(ReadProgram program, int row, ByteWriter output) {
-        for (ReadProgram.Segment segment : program.segments) {
-            ReadProgram.Field start = segment.start();
-            long address = start == null ? BlockAccess.NULL_ROW_ADDRESS : batch.getRowAddress(start.source(), row);
-            byte[] bytes = access.getArray(address);
-            int offset = RowCodec.skipFields(bytes, Arena.getOffset(address), start == null ? 0 : start.index());
-            if (segment.computation() != null && RowCodec.isNull(bytes, offset)) {
-                bytes = computeField(segment.computation(), program.combinedWidth, row);
-                offset = 0;
+    private int locateSegment(ReadProgram program, ReadProgram.Segment segment, int row) {
+        if (segment.start() != null) {
+            int offset = batch.getFieldOffset(segment.start(), row);
+            if (segment.computation() == null || !RowCodec.isNull(access.getBytes(), offset)) {
+                return offset;
             }
-            segment.encoder().write(bytes, offset, output);
         }
+        return access.appendBytes(computeField(requireNonNull(segment.computation()), program.combinedWidth, row));
     }
 
     /** Returns whether a row passes the filter of {@code program}. */
@@ -100,7 +111,7 @@ final class RowEncoder {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the computed columns of a row exceed " + MAX_COMPUTED_BYTES + " bytes");
         }
-        return scratch.array();
+        return scratch.toByteArray();
     }
 
     private @Nullable Object evaluate(ReadProgram.Computation computation, int combinedWidth, int row) {

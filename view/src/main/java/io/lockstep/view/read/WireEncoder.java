@@ -3,6 +3,7 @@ package io.lockstep.view.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.type.AsciiWriter;
 import io.lockstep.sql.type.BinaryFormat;
@@ -18,95 +19,106 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
-/** Writes DataRow columns, each a length and a text or binary value. The common types need no allocation. */
-final class WireEncoder implements FieldEncoder {
+/** Writes DataRow messages from {@link RowCodec} fields, each column a length and a text or binary value. The common types need no allocation. */
+final class WireEncoder {
+    private static final byte DATA_ROW_TYPE = 'D';
+    private static final int HEADER_BYTES = 1 + Integer.BYTES + Short.BYTES;
     private static final int NULL_LENGTH = -1;
     private static final int MAX_FIXED_BYTES = Integer.BYTES + AsciiWriter.MAX_LENGTH;
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private enum Conversion {
-        PAYLOAD,
-        INTEGER_TEXT,
-        INTEGER_BINARY,
-        TIMESTAMP_TEXT,
-        TIMESTAMPTZ_TEXT,
-        DATE_TEXT,
-        NUMERIC_BINARY,
-        OTHER_TEXT,
-        OTHER_BINARY
-    }
+    // Conversions are numbers, because each load from an array of enum constants costs a collector barrier.
+    private static final int PAYLOAD = 0;
+    private static final int INTEGER_TEXT = 1;
+    private static final int INTEGER_BINARY = 2;
+    private static final int TIMESTAMP_TEXT = 3;
+    private static final int TIMESTAMPTZ_TEXT = 4;
+    private static final int DATE_TEXT = 5;
+    private static final int NUMERIC_BINARY = 6;
+    private static final int OTHER_TEXT = 7;
+    private static final int OTHER_BINARY = 8;
 
-    private final Conversion[] conversions;
+    private final int[] conversions;
     private final SqlType[] types;
     private final int[] binaryLengths;
     private final ZoneId zone;
 
-    WireEncoder(List<SqlType> types, List<Boolean> isBinary, ZoneId zone) {
+    WireEncoder(List<SqlType> types, RowEncoding.DataRows encoding) {
         this.types = types.toArray(SqlType[]::new);
-        this.zone = zone.normalized();
+        zone = ZoneId.of(encoding.timeZoneId()).normalized();
         binaryLengths = types.stream().mapToInt(SqlType::length).toArray();
-        conversions = new Conversion[types.size()];
-        Arrays.setAll(conversions, i -> chooseConversion(types.get(i), isBinary.get(i)));
+        conversions = new int[types.size()];
+        Arrays.setAll(
+                conversions,
+                i -> chooseConversion(types.get(i), encoding.isBinary().get(i)));
     }
 
-    private static Conversion chooseConversion(SqlType type, boolean isBinary) {
-        Conversion general = isBinary ? Conversion.OTHER_BINARY : Conversion.OTHER_TEXT;
+    private static int chooseConversion(SqlType type, boolean isBinary) {
+        int general = isBinary ? OTHER_BINARY : OTHER_TEXT;
         if (type.isArray()) {
             return general;
         }
         return switch (type.kind()) {
-            case TEXT, VARCHAR -> Conversion.PAYLOAD;
-            case NUMERIC -> isBinary ? Conversion.NUMERIC_BINARY : Conversion.PAYLOAD;
-            case JSON, JSONB -> isBinary ? general : Conversion.PAYLOAD;
-            case UUID, BYTEA -> isBinary ? Conversion.PAYLOAD : general;
-            case SMALLINT, INTEGER, BIGINT -> isBinary ? Conversion.INTEGER_BINARY : Conversion.INTEGER_TEXT;
-            case TIMESTAMP -> isBinary ? Conversion.INTEGER_BINARY : Conversion.TIMESTAMP_TEXT;
-            case TIMESTAMPTZ -> isBinary ? Conversion.INTEGER_BINARY : Conversion.TIMESTAMPTZ_TEXT;
-            case DATE -> isBinary ? Conversion.INTEGER_BINARY : Conversion.DATE_TEXT;
+            case TEXT, VARCHAR -> PAYLOAD;
+            case NUMERIC -> isBinary ? NUMERIC_BINARY : PAYLOAD;
+            case JSON, JSONB -> isBinary ? general : PAYLOAD;
+            case UUID, BYTEA -> isBinary ? PAYLOAD : general;
+            case SMALLINT, INTEGER, BIGINT -> isBinary ? INTEGER_BINARY : INTEGER_TEXT;
+            case TIMESTAMP -> isBinary ? INTEGER_BINARY : TIMESTAMP_TEXT;
+            case TIMESTAMPTZ -> isBinary ? INTEGER_BINARY : TIMESTAMPTZ_TEXT;
+            case DATE -> isBinary ? INTEGER_BINARY : DATE_TEXT;
             default -> general;
         };
     }
 
-    @Override
-    public void write(byte[] bytes, int firstOffset, ByteWriter output) {
-        int reservedBytes = conversions.length * MAX_FIXED_BYTES;
+    /**
+     * Appends one row.
+     *
+     * @param bytes has {@link BlockAccess#PADDING_BYTES} after the last field
+     * @param fieldOffsets by column; negative for a field that follows that of the previous column
+     */
+    void writeRow(byte[] bytes, int[] fieldOffsets, ByteWriter output) {
+        int reservedBytes = HEADER_BYTES + conversions.length * MAX_FIXED_BYTES;
         byte[] target = output.reserve(reservedBytes);
-        int end = output.size();
-        int offset = firstOffset;
+        int rowStart = output.size();
+        int end = rowStart + HEADER_BYTES;
+        int nextOffset = 0;
         for (int i = 0; i < conversions.length; i++) {
-            Conversion conversion = conversions[i];
-            boolean isNull = RowCodec.isNull(bytes, offset);
-            int nextOffset = RowCodec.skipField(bytes, offset);
+            int conversion = conversions[i];
+            int offset = fieldOffsets[i] < 0 ? nextOffset : fieldOffsets[i];
+            nextOffset = RowCodec.skipField(bytes, offset);
             int start = end + Integer.BYTES;
-            if (isNull) {
+            if (RowCodec.isNull(bytes, offset)) {
+                INTS.set(target, end, NULL_LENGTH);
                 end = start;
-            } else if (conversion == Conversion.INTEGER_TEXT) {
+                continue;
+            }
+            if (conversion == INTEGER_TEXT) {
                 end = AsciiWriter.writeLong(target, start, RowCodec.readLong(bytes, offset));
-            } else if (conversion == Conversion.INTEGER_BINARY) {
+            } else if (conversion == INTEGER_BINARY) {
                 LONGS.set(
                         target, start, RowCodec.readLong(bytes, offset) << (Long.SIZE - binaryLengths[i] * Byte.SIZE));
                 end = start + binaryLengths[i];
-            } else if (conversion == Conversion.PAYLOAD && nextOffset - offset <= AsciiWriter.MAX_LENGTH) {
-                end = copyPayload(bytes, RowCodec.payloadOffset(bytes, offset), nextOffset, target, start);
+            } else if (conversion == PAYLOAD && nextOffset - offset <= AsciiWriter.MAX_LENGTH) {
+                end = copyShortPayload(bytes, RowCodec.payloadOffset(bytes, offset), nextOffset, target, start);
             } else {
                 output.setSize(start);
                 writeOther(i, bytes, offset, output);
                 target = output.reserve(reservedBytes);
                 end = output.size();
             }
-            INTS.set(target, start - Integer.BYTES, isNull ? NULL_LENGTH : end - start);
-            offset = nextOffset;
+            INTS.set(target, start - Integer.BYTES, end - start);
         }
+        target[rowStart] = DATA_ROW_TYPE;
+        INTS.set(target, rowStart + 1, end - rowStart - 1);
+        SHORTS.set(target, rowStart + 1 + Integer.BYTES, (short) conversions.length);
         output.setSize(end);
     }
 
-    private static int copyPayload(byte[] bytes, int from, int to, byte[] target, int start) {
-        if (to - from <= Long.BYTES && from + Long.BYTES <= bytes.length) {
-            LONGS.set(target, start, (long) LONGS.get(bytes, from));
-        } else {
-            System.arraycopy(bytes, from, target, start, to - from);
-        }
+    private static int copyShortPayload(byte[] bytes, int from, int to, byte[] target, int start) {
+        System.arraycopy(bytes, from, target, start, AsciiWriter.MAX_LENGTH);
         return start + to - from;
     }
 
@@ -129,9 +141,9 @@ final class WireEncoder implements FieldEncoder {
             case NUMERIC_BINARY ->
                 BinaryFormat.writeNumeric(
                         output, bytes, RowCodec.payloadOffset(bytes, offset), RowCodec.skipField(bytes, offset));
-            case INTEGER_BINARY, OTHER_BINARY ->
+            case OTHER_BINARY ->
                 BinaryFormat.write(output, requireNonNull(RowCodec.readValue(bytes, offset)), types[column]);
-            case INTEGER_TEXT, OTHER_TEXT ->
+            default ->
                 output.writeBytes(
                         TextFormat.format(requireNonNull(RowCodec.readValue(bytes, offset)), types[column], zone)
                                 .getBytes(UTF_8));

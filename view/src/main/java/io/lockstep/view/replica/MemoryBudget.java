@@ -15,8 +15,8 @@ public final class MemoryBudget {
     private static final int MIN_SLAB_BYTES = 16 << 10;
     private static final int MAX_SLAB_BYTES = 32 << 20;
     private static final int SLABS_PER_BUDGET = 64;
-    /** The slot, the disk id, the file index and the share of a directory, which stay in memory for an evicted block. */
-    private static final int METADATA_BYTES_PER_BLOCK = 52;
+    /** The disk id and the file index, which are on the heap. */
+    private static final int METADATA_BYTES_PER_BLOCK = 22;
 
     private static final double EVICTION_THRESHOLD = 0.9;
     private static final double PRELOAD_THRESHOLD = 0.88;
@@ -67,7 +67,8 @@ public final class MemoryBudget {
             return true;
         }
         arenaLimit = Math.max(
-                budgetBytes / 4, budgetBytes - METADATA_BYTES_PER_BLOCK * sum(writers, BlockTable::getIdLimit));
+                budgetBytes / 4 + sum(writers, BlockTable::getIndexBytes),
+                budgetBytes - METADATA_BYTES_PER_BLOCK * sum(writers, BlockTable::getIdLimit));
         if (!exceeds(EVICTION_THRESHOLD) || writers.isEmpty()) {
             return true;
         }

@@ -150,7 +150,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         if (isReading || checkpointer.isUsingDisk()) {
             return false;
         }
-        tables.listTables().forEach(table -> table.getBlocks().close());
+        tables.listTables().forEach(VersionedTable::close);
         return true;
     }
 

@@ -2,36 +2,33 @@ package io.lockstep.view.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lockstep.storage.RowCodec;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.Arena;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens blocks for one reader, which is inside an epoch guard. On an event loop it has no {@link BlockSource}: an
- * evicted block then appears empty, and the reader discards its result because {@link #hasMissed} is true.
- *
- * <p>Readers refer to bytes by {@link Arena} address. A negative slab index names an array of this reader.
+ * Copies blocks into the buffer of one reader, which is inside an epoch guard. A copy costs little beside the cache
+ * misses that precede it, and all parsing then uses offsets into one bounds-checked array. On an event loop there is no
+ * {@link BlockSource}: an evicted block then appears empty, and the reader discards its result because {@link #hasMissed}.
  */
 public final class BlockAccess {
-    /** The address of a row of NULL fields that is wider than any stored row. */
-    public static final long NULL_ROW_ADDRESS = -1L << Integer.SIZE;
+    /** So many bytes after the last block are readable, which lets fields be loaded as whole words. */
+    public static final int PADDING_BYTES = 64;
 
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final byte[] NULL_ROW = RowCodec.encode(new Object[Short.MAX_VALUE]);
+    private static final int INITIAL_BUFFER_BYTES = 8 << 10;
+    private static final int MAX_IDLE_BUFFER_BYTES = 1 << 20;
+    private static final byte[] EMPTY_BLOCK = BucketCursor.createEmptyBucket();
 
     private final Arena arena;
     private final @Nullable BlockSource source;
-    private final List<byte[]> ownArrays = new ArrayList<>(List.of(NULL_ROW));
-    private final List<LoadedBlock> loadedBlocks = new ArrayList<>();
-    private final Long2LongMap addressesByDiskId = new Long2LongOpenHashMap();
+    private final Map<Long, LoadedBlock> loadedBlocksByDiskId = new LinkedHashMap<>();
+    private ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
     private boolean hasMissed;
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetch.
+    @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
     private int prefetchSink;
 
     public BlockAccess(Arena arena, @Nullable BlockSource source) {
@@ -43,60 +40,76 @@ public final class BlockAccess {
         return hasMissed;
     }
 
-    public void clearMiss() {
+    /** Prepares for the next read. */
+    public void reset() {
         hasMissed = false;
+        buffer.reset();
+        if (buffer.array().length > MAX_IDLE_BUFFER_BYTES) {
+            buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+        }
     }
 
     public Collection<LoadedBlock> getLoadedBlocks() {
-        return loadedBlocks;
+        return loadedBlocksByDiskId.values();
     }
 
-    /** Returns the array in which {@link Arena#getOffset} locates {@code address}. */
-    public byte[] getArray(long address) {
-        return address >= 0 ? arena.getSlab(address) : ownArrays.get((int) ~(address >> Integer.SIZE));
+    /** Returns the buffer's array, which the next copy may replace. */
+    public byte[] getBytes() {
+        return buffer.array();
     }
 
-    /** Points {@code cursor} at a block and returns the block's address. */
-    long open(BlockTable table, int id, EntryCursor cursor) {
-        long slot = table.getSlot(id);
-        long address = slot > 0 ? slot : load(new DiskBlock(table, id, -slot));
-        byte[] array = getArray(address);
-        int offset = Arena.getOffset(address);
-        cursor.open(
-                array,
-                offset,
-                address > 0 ? offset + Arena.getLength(array, offset) : address == NULL_ROW_ADDRESS ? 0 : array.length);
-        return address;
+    public int getSize() {
+        return buffer.size();
     }
 
-    /** Loads the first {@code byteCount} bytes at a slot with independent reads, so that their cache misses overlap. */
-    void prefetch(long slot, int byteCount) {
+    /** Appends {@code bytes} to the buffer and returns their offset. */
+    public int appendBytes(byte[] bytes) {
+        buffer.reserve(bytes.length + PADDING_BYTES);
+        buffer.writeBytes(bytes);
+        return buffer.size() - bytes.length;
+    }
+
+    public void truncate(int size) {
+        buffer.setSize(size);
+    }
+
+    /** Fetches the first {@code maxBytes} of the block in {@code slot}, if it is resident. */
+    void prefetch(long slot, int maxBytes) {
         if (slot > 0) {
-            byte[] slab = arena.getSlab(slot);
-            int sum = 0;
-            for (int distance = -1; distance < byteCount; distance += CACHE_LINE_BYTES) {
-                sum += slab[Math.min(Arena.getOffset(slot) + distance, slab.length - 1)];
-            }
-            prefetchSink = sum;
+            prefetchSink += Arena.prefetch(slot, maxBytes);
         }
     }
 
-    private long load(DiskBlock block) {
-        if (source == null) {
-            hasMissed = true;
-            return NULL_ROW_ADDRESS;
+    /** Appends at most {@code maxBytes} of block {@code id}, whose slot the reader has loaded, and returns its whole length. */
+    int appendBlock(BlockTable table, int id, long slot, int maxBytes) {
+        if (slot <= 0) {
+            return appendEvictedBlock(new DiskBlock(table, id, -slot), maxBytes);
         }
-        if (!addressesByDiskId.containsKey(block.diskId())) {
-            byte[] bytes = source.readBlock(block.diskId());
-            if (bytes == null) {
-                long slot = block.table().getSlot(block.id());
-                checkState(slot != -block.diskId(), "stored block %s is missing", block.diskId());
-                return slot > 0 ? slot : load(new DiskBlock(block.table(), block.id(), -slot));
-            }
-            addressesByDiskId.put(block.diskId(), (long) ~ownArrays.size() << Integer.SIZE);
-            ownArrays.add(bytes);
-            loadedBlocks.add(new LoadedBlock(block, bytes));
+        int length = Arena.getLength(slot);
+        buffer.reserve(Math.min(length, maxBytes) + PADDING_BYTES);
+        arena.copyTo(slot, Math.min(length, maxBytes), buffer);
+        return length;
+    }
+
+    private int appendEvictedBlock(DiskBlock block, int maxBytes) {
+        hasMissed |= source == null;
+        byte[] bytes = source == null ? EMPTY_BLOCK : loadBlock(source, block);
+        if (bytes == null) {
+            long slot = block.table().getSlot(block.id());
+            checkState(slot != -block.diskId(), "stored block %s is missing", block.diskId());
+            return appendBlock(block.table(), block.id(), slot, maxBytes);
         }
-        return addressesByDiskId.get(block.diskId());
+        buffer.reserve(Math.min(bytes.length, maxBytes) + PADDING_BYTES);
+        buffer.writeBytes(bytes, 0, Math.min(bytes.length, maxBytes));
+        return bytes.length;
+    }
+
+    private byte @Nullable [] loadBlock(BlockSource blockSource, DiskBlock block) {
+        LoadedBlock loaded = loadedBlocksByDiskId.get(block.diskId());
+        byte[] bytes = loaded != null ? loaded.bytes() : blockSource.readBlock(block.diskId());
+        if (loaded == null && bytes != null) {
+            loadedBlocksByDiskId.put(block.diskId(), new LoadedBlock(block, bytes));
+        }
+        return bytes;
     }
 }

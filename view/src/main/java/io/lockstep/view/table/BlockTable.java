@@ -1,32 +1,34 @@
 package io.lockstep.view.table;
 
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.memory.PaddedLong;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the block ids of one table to memory or to disk. A slot holds an arena address, or the negated disk id of an
- * evicted block, or zero if the id is unused. A disk id names one immutable copy of a block. Readers call only
+ * Maps the block ids of one table to memory or to disk. A slot holds an {@link Arena} handle, or the negated disk id of an
+ * evicted block. The slot of a removed id is stale. A disk id names one immutable copy of a block. Readers call only
  * {@link #getSlot}.
  */
 public final class BlockTable {
-    private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
-    /** The CLOCK hand sets this bit of an address, which is even, and the next access clears it. */
+    private static final int INITIAL_CAPACITY = 4;
+    /** The CLOCK hand sets this bit of a handle, which is even, and the next access clears it. */
     private static final long UNREFERENCED = 1;
 
     /**
-     * What a checkpoint writes for this table. The addresses stay allocated until {@link #finishCheckpoint}.
+     * What a checkpoint writes for this table. The handles stay allocated until {@link #finishCheckpoint}.
      *
      * @param diskIds by block id
-     * @param dirtyAddresses the blocks to write, under consecutive disk ids from {@code firstDiskId}
+     * @param dirtyHandles the blocks to write, under consecutive disk ids from {@code firstDiskId}
      */
-    public record Capture(long[] diskIds, long firstDiskId, long[] dirtyAddresses, long[] obsoleteDiskIds) {}
+    public record Capture(long[] diskIds, long firstDiskId, long[] dirtyHandles, long[] obsoleteDiskIds) {}
 
     private final EpochReclaimer reclaimer;
     private final Arena arena;
@@ -34,13 +36,16 @@ public final class BlockTable {
     private final BitSet removedIds = new BitSet();
     private final BitSet dirtyIds = new BitSet();
     private final BitSet capturedIds = new BitSet();
-    private final LongArrayList replacedCapturedAddresses = new LongArrayList();
+    private final LongArrayList replacedCapturedHandles = new LongArrayList();
     private final LongArrayList obsoleteDiskIds = new LongArrayList();
-    private volatile long[] slots = new long[4];
+    /** The handle of the slot array. Its own object keeps it off the cache lines that every write changes. */
+    private final PaddedLong slots = new PaddedLong();
 
-    private long[] diskIds = new long[4];
+    private long[] diskIds = new long[INITIAL_CAPACITY];
+    private long indexBytes;
     private int idLimit;
     private int clockHand;
+    private boolean isCheckpointRunning;
     private double pendingClockSteps;
     private long residentBytes;
     private long dirtyBytes;
@@ -49,17 +54,30 @@ public final class BlockTable {
     BlockTable(EpochReclaimer reclaimer) {
         this.reclaimer = reclaimer;
         this.arena = reclaimer.getArena();
+        slots.set(allocateIndexBlock(INITIAL_CAPACITY * Long.BYTES));
     }
 
     /** Returns the slot of {@code id} and records the access. Thread-safe. */
     long getSlot(int id) {
-        long[] current = slots;
-        long slot = (long) SLOTS.getAcquire(current, id);
-        if (slot > 0 && (slot & UNREFERENCED) != 0) {
-            SLOTS.compareAndSet(current, id, slot, slot - UNREFERENCED);
-            return slot - UNREFERENCED;
+        return accessSlot(getSlotAddress(id));
+    }
+
+    /** Calls {@link #getSlot} for the first {@code count} values, in a loop that is short enough for the cache misses to overlap. */
+    void replaceIdsBySlots(long[] values, int count) {
+        long firstAddress = getSlotAddress(0);
+        for (int i = 0; i < count; i++) {
+            values[i] = accessSlot(firstAddress + values[i] * Long.BYTES);
         }
-        return slot;
+    }
+
+    /** Loads what {@link #replace} reads besides the slot; see {@link Arena#prefetch}. */
+    int prefetchState(int id) {
+        return Boolean.compare(dirtyIds.get(id), capturedIds.get(id));
+    }
+
+    /** Returns the memory of the slots and the directory, which cannot be evicted. */
+    public long getIndexBytes() {
+        return indexBytes;
     }
 
     public int getIdLimit() {
@@ -80,14 +98,37 @@ public final class BlockTable {
 
     /** Returns the block if it is evicted. */
     public @Nullable DiskBlock findEvicted(int id) {
-        return slots[id] < 0 ? new DiskBlock(this, id, -slots[id]) : null;
+        return id < idLimit && peekSlot(id) < 0 ? new DiskBlock(this, id, -peekSlot(id)) : null;
     }
 
     /** Returns the block with its content in memory, if the disk should hold the same bytes. */
     public @Nullable LoadedBlock findClean(int id) {
         return isEvictable(id)
-                ? new LoadedBlock(new DiskBlock(this, id, diskIds[id]), arena.copyBlock(getAddress(id)))
+                ? new LoadedBlock(new DiskBlock(this, id, diskIds[id]), arena.copyBlock(getHandle(id)))
                 : null;
+    }
+
+    /** Appends a block to {@code target}, or returns it if it is evicted. */
+    @Nullable
+    DiskBlock copyResident(int id, ByteWriter target) {
+        long slot = getSlot(id);
+        if (slot < 0) {
+            return new DiskBlock(this, id, -slot);
+        }
+        arena.copyTo(slot, Arena.getLength(slot), target);
+        return null;
+    }
+
+    /** Returns the handle of new memory for the slots or the directory. */
+    long allocateIndexBlock(int length) {
+        indexBytes += Arena.getRegionSize(length);
+        return arena.allocate(length);
+    }
+
+    /** Frees an index block after its readers, which include a running checkpoint if {@code mayBeCaptured}. */
+    void retireIndexBlock(long handle, boolean mayBeCaptured) {
+        indexBytes -= Arena.getRegionSize(Arena.getLength(handle));
+        retireHandle(handle, mayBeCaptured && isCheckpointRunning);
     }
 
     int add(byte[] block, int offset, int length) {
@@ -99,14 +140,14 @@ public final class BlockTable {
     int addEvicted(long diskId) {
         int id = allocateId();
         diskIds[id] = diskId;
-        SLOTS.setRelease(slots, id, -diskId);
+        setSlot(id, -diskId);
         return id;
     }
 
     /** Publishes new content for a block that is resident or new. */
     void replace(int id, byte[] block, int offset, int length) {
-        long previous = getAddress(id);
-        SLOTS.setRelease(slots, id, arena.allocate(block, offset, length));
+        long previous = getHandle(id);
+        setSlot(id, arena.allocate(block, offset, length));
         if (previous > 0) {
             retire(id, previous);
         }
@@ -117,20 +158,17 @@ public final class BlockTable {
 
     /** Removes a resident block. Readers that have already found its id still see its last content. */
     void remove(int id) {
-        retire(id, getAddress(id));
+        retire(id, getHandle(id));
         dirtyIds.clear(id);
         removedIds.set(id);
         setDiskId(id, 0);
-        reclaimer.runAfterReaders(() -> {
-            slots[id] = 0;
-            freeIds.push(id);
-        });
+        reclaimer.runAfterReaders(() -> freeIds.push(id));
     }
 
     /** Makes a block resident, unless it has been loaded or changed since it was read from {@code diskId}. */
     void install(int id, long diskId, byte[] block) {
-        if (id < idLimit && slots[id] == -diskId) {
-            SLOTS.setRelease(slots, id, arena.allocate(block, 0, block.length));
+        if (id < idLimit && peekSlot(id) == -diskId) {
+            setSlot(id, arena.allocate(block, 0, block.length));
             residentBytes += block.length;
         }
     }
@@ -141,11 +179,11 @@ public final class BlockTable {
         for (pendingClockSteps += share * idLimit; pendingClockSteps >= 1; pendingClockSteps--) {
             clockHand = (clockHand + 1) % idLimit;
             if (isEvictable(clockHand)) {
-                long address = getAddress(clockHand);
-                boolean isReferenced = slots[clockHand] == address;
-                SLOTS.setRelease(slots, clockHand, isReferenced ? address | UNREFERENCED : -diskIds[clockHand]);
+                long handle = getHandle(clockHand);
+                boolean isReferenced = peekSlot(clockHand) == handle;
+                setSlot(clockHand, isReferenced ? handle | UNREFERENCED : -diskIds[clockHand]);
                 if (!isReferenced) {
-                    retire(clockHand, address);
+                    retire(clockHand, handle);
                 }
             }
         }
@@ -153,15 +191,16 @@ public final class BlockTable {
 
     /** Assigns new disk ids to the dirty blocks and marks them clean. */
     public Capture captureCheckpoint(long firstDiskId) {
-        LongArrayList addresses = new LongArrayList(dirtyIds.cardinality());
+        LongArrayList handles = new LongArrayList(dirtyIds.cardinality());
         for (int id = dirtyIds.nextSetBit(0); id >= 0; id = dirtyIds.nextSetBit(id + 1)) {
-            setDiskId(id, firstDiskId + addresses.size());
-            addresses.add(getAddress(id));
+            setDiskId(id, firstDiskId + handles.size());
+            handles.add(getHandle(id));
         }
         var capture = new Capture(
-                Arrays.copyOf(diskIds, idLimit), firstDiskId, addresses.toLongArray(), obsoleteDiskIds.toLongArray());
+                Arrays.copyOf(diskIds, idLimit), firstDiskId, handles.toLongArray(), obsoleteDiskIds.toLongArray());
         obsoleteDiskIds.clear();
         obsoleteDiskIds.trim();
+        isCheckpointRunning = true;
         capturedIds.or(dirtyIds);
         dirtyIds.clear();
         dirtyBytes = 0;
@@ -170,9 +209,10 @@ public final class BlockTable {
 
     /** Records that the captured blocks can be read from the store. */
     public void finishCheckpoint() {
+        isCheckpointRunning = false;
         capturedIds.clear();
-        replacedCapturedAddresses.forEach(reclaimer::retire);
-        replacedCapturedAddresses.clear();
+        replacedCapturedHandles.forEach(reclaimer::retire);
+        replacedCapturedHandles.clear();
         replacedCapturedBytes = 0;
     }
 
@@ -181,9 +221,10 @@ public final class BlockTable {
         finishCheckpoint();
         for (int id = 0; id < idLimit; id++) {
             if (isEvictable(id) || dirtyIds.get(id)) {
-                retire(id, getAddress(id));
+                retire(id, getHandle(id));
             }
         }
+        retireIndexBlock(slots.get(), false);
         idLimit = 0;
     }
 
@@ -195,12 +236,33 @@ public final class BlockTable {
         return !removedIds.get(id);
     }
 
-    private long getAddress(int id) {
-        return slots[id] & ~UNREFERENCED;
+    private static long accessSlot(long address) {
+        long slot = NativeMemory.getLongAcquire(address);
+        if ((slot & UNREFERENCED) != 0 && slot > 0) {
+            NativeMemory.compareAndSetLong(address, slot, slot - UNREFERENCED);
+            return slot - UNREFERENCED;
+        }
+        return slot;
+    }
+
+    private long getSlotAddress(int id) {
+        return Arena.getAddress(slots.get()) + (long) id * Long.BYTES;
+    }
+
+    private long peekSlot(int id) {
+        return NativeMemory.getLong(getSlotAddress(Objects.checkIndex(id, idLimit)));
+    }
+
+    private void setSlot(int id, long slot) {
+        NativeMemory.setLongRelease(getSlotAddress(Objects.checkIndex(id, idLimit)), slot);
+    }
+
+    private long getHandle(int id) {
+        return peekSlot(id) & ~UNREFERENCED;
     }
 
     private boolean isEvictable(int id) {
-        return slots[id] > 0 && diskIds[id] != 0 && !dirtyIds.get(id) && !capturedIds.get(id);
+        return peekSlot(id) > 0 && diskIds[id] != 0 && !dirtyIds.get(id) && !capturedIds.get(id);
     }
 
     private void setDiskId(int id, long diskId) {
@@ -210,31 +272,45 @@ public final class BlockTable {
         diskIds[id] = diskId;
     }
 
-    private void retire(int id, long address) {
-        int length = arena.getLength(address);
+    private void retire(int id, long handle) {
+        int length = Arena.getLength(handle);
         residentBytes -= length;
         if (dirtyIds.get(id)) {
             dirtyBytes -= length;
         }
-        if (capturedIds.get(id)) {
+        boolean isCaptured = capturedIds.get(id);
+        if (isCaptured) {
             capturedIds.clear(id);
-            replacedCapturedAddresses.add(address);
-            replacedCapturedBytes += length;
+        }
+        retireHandle(handle, isCaptured);
+    }
+
+    private void retireHandle(long handle, boolean isCaptured) {
+        if (isCaptured) {
+            replacedCapturedHandles.add(handle);
+            replacedCapturedBytes += Arena.getLength(handle);
         } else {
-            reclaimer.retire(address);
+            reclaimer.retire(handle);
         }
     }
 
     private int allocateId() {
-        if (!freeIds.isEmpty()) {
-            removedIds.clear(freeIds.topInt());
-            return freeIds.popInt();
+        if (freeIds.isEmpty() && idLimit == diskIds.length) {
+            growSlots();
         }
-        if (idLimit == diskIds.length) {
-            diskIds = Arrays.copyOf(diskIds, idLimit + idLimit / 2);
-            long[] grown = Arrays.copyOf(slots, diskIds.length);
-            slots = grown;
-        }
-        return idLimit++;
+        int id = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
+        removedIds.clear(id);
+        setSlot(id, 0);
+        return id;
+    }
+
+    /** A reader that still uses the previous array finds earlier copies of the blocks, which have its cut too. */
+    private void growSlots() {
+        diskIds = Arrays.copyOf(diskIds, idLimit + idLimit / 2);
+        long previous = slots.get();
+        long grown = allocateIndexBlock(Math.multiplyExact(diskIds.length, Long.BYTES));
+        NativeMemory.copy(Arena.getAddress(previous), Arena.getAddress(grown), Arena.getLength(previous));
+        slots.set(grown);
+        retireIndexBlock(previous, false);
     }
 }

@@ -6,20 +6,20 @@ import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.view.memory.EpochReclaimer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The tables of one replica, and the state that its writer publishes to readers. */
 public final class IndexTables {
     private static final int FIRST_LOOKUP_INDEX = 3;
+
+    // Reads and writes fetch whole chunks. An index on one column is mostly read a row at a time, and one on several
+    // columns a page at a time. journal/view-layout.md has the measurements.
+    private static final int ROW_CHUNK_BYTES = 512;
+    private static final int PAGE_CHUNK_BYTES = 1536;
 
     /** Whether the replica answers reads. */
     public enum Availability {
@@ -51,13 +51,17 @@ public final class IndexTables {
             long oldestCut) {
         this.layout = layout;
         this.blockSource = blockSource;
-        spine = new SortedTable(reclaimer, missingBlocks, manifests.get(0));
-        rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1));
-        partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2));
+        spine = new SortedTable(
+                reclaimer,
+                missingBlocks,
+                manifests.get(0),
+                layout.keys().size() == 1 ? ROW_CHUNK_BYTES : PAGE_CHUNK_BYTES);
+        rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1), PAGE_CHUNK_BYTES);
+        partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2), PAGE_CHUNK_BYTES);
         List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
         lookups = new LookupTable[layout.lookups().size()];
-        for (List<Integer> group : groupLookups(layout)) {
-            var table = new LookupTable(reclaimer, missingBlocks, manifests.get(restored.size()));
+        for (List<Integer> group : LookupTable.groupLookups(layout)) {
+            var table = new LookupTable(reclaimer, missingBlocks, manifests.get(restored.size()), group);
             restored.add(table);
             for (int index : group) {
                 lookups[index] = table;
@@ -69,18 +73,8 @@ public final class IndexTables {
     }
 
     public static List<TableManifest> createEmptyManifests(IndexLayout layout) {
-        return Collections.nCopies(FIRST_LOOKUP_INDEX + groupLookups(layout).size(), TableManifest.createEmpty());
-    }
-
-    /** Groups the lookups that share a table: they have the same reference columns, and one byte distinguishes their channels. */
-    private static Collection<List<Integer>> groupLookups(IndexLayout layout) {
-        return IntStream.range(0, layout.lookups().size())
-                .boxed()
-                .collect(Collectors.groupingBy(
-                        index -> Map.entry(layout.lookups().get(index).referenceColumns(), index >> Byte.SIZE),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .values();
+        return Collections.nCopies(
+                FIRST_LOOKUP_INDEX + LookupTable.groupLookups(layout).size(), TableManifest.createEmpty());
     }
 
     public IndexLayout getLayout() {
@@ -155,9 +149,6 @@ public final class IndexTables {
         boolean isComplete = true;
         for (VersionedTable table : tables) {
             isComplete &= table.applyPendingChanges();
-            if (table instanceof LookupTable lookup) {
-                lookup.grow();
-            }
         }
         return isComplete;
     }
@@ -170,7 +161,7 @@ public final class IndexTables {
 
     public void setRetention(Retention value) {
         retention = value;
-        tables.forEach(table -> table.setRetention(value));
+        tables.forEach(table -> table.retention = value);
     }
 
     public void setAvailability(Availability value) {

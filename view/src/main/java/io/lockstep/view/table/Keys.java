@@ -30,16 +30,11 @@ final class Keys {
         return prefix;
     }
 
-    static int compare(byte[] left, int leftFrom, int leftTo, byte[] right, int rightFrom, int rightTo) {
-        long leftPrefix = getPrefix(left, leftFrom, leftTo);
-        long rightPrefix = getPrefix(right, rightFrom, rightTo);
-        if (leftPrefix != rightPrefix) {
-            return Long.compareUnsigned(leftPrefix, rightPrefix);
-        }
-        if (Math.min(leftTo - leftFrom, rightTo - rightFrom) <= Long.BYTES) {
-            return (leftTo - leftFrom) - (rightTo - rightFrom);
-        }
-        return Arrays.compareUnsigned(left, leftFrom + Long.BYTES, leftTo, right, rightFrom + Long.BYTES, rightTo);
+    static boolean areEqual(byte[] left, int leftFrom, int leftTo, byte[] right, int rightFrom, int rightTo) {
+        return getPrefix(left, leftFrom, leftTo) == getPrefix(right, rightFrom, rightTo)
+                && leftTo - leftFrom == rightTo - rightFrom
+                && (leftTo - leftFrom <= Long.BYTES
+                        || Arrays.equals(left, leftFrom, leftTo, right, rightFrom, rightTo));
     }
 
     /** Returns the hash that selects a bucket. It is part of the stored format. */

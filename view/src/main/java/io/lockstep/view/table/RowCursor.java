@@ -2,51 +2,68 @@ package io.lockstep.view.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.view.memory.Arena;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over a key range of a {@link SortedTable} in either direction. Reusable, and used by one reader. */
+/**
+ * Iterates over a key range of a {@link SortedTable} at one cut, in either direction. Reusable, and used by one reader.
+ * Offsets refer to the buffer of the {@link BlockAccess}, where visible rows stay until {@link #releaseRows}.
+ */
 public final class RowCursor {
     private static final int MAX_DEPTH = 12;
     private static final int NO_CHUNK = -1;
+    private static final int MAX_PREFETCHED_CHUNKS = 3;
+    private static final SearchKey NO_BOUND = SearchKey.of(new byte[0]);
 
     private final BlockAccess access;
-    private final EntryCursor entry = new EntryCursor();
-    private final Directory[] pathNodes = new Directory[MAX_DEPTH];
+    private final ChunkCursor entry = new ChunkCursor();
+    private final long[] pathNodes = new long[MAX_DEPTH];
     private final int[] pathIndexes = new int[MAX_DEPTH];
-    /** The entries of the current chunk that a reverse scan has yet to visit. */
+    private final long[] prefetchedSlots = new long[MAX_PREFETCHED_CHUNKS];
+
+    /** The entries that a reverse scan has yet to visit, relative to the start of the current chunk. */
     private final IntArrayList remainingOffsets = new IntArrayList();
 
     private @Nullable SortedTable table;
-    /** Only a scan that has met a deleted row pays for consulting {@link EmptyChunks}. */
-    private long skippedRowCut;
-
-    private byte[] from = {};
-    private byte @Nullable [] to;
+    private SearchKey from = NO_BOUND;
+    private @Nullable SearchKey to;
+    private long cut;
     private boolean isReverse;
+    private boolean hasLaterChanges;
+
+    /** Only a scan that has met an invisible row pays for consulting {@link EmptyChunks}. */
+    private boolean hasSkippedRow;
+
     private int leafDepth;
-    private int rowStart;
-    private long arrayAddress;
+
+    /** The end of the last chunk in the buffer that has a visible row. */
+    private int retainedEnd;
 
     public RowCursor(BlockAccess access) {
         this.access = access;
     }
 
     /** Positions the cursor before the first entry of {@code [lowerBound, upperBound)} in the given direction. */
-    public void open(SortedTable source, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse) {
+    public void open(
+            SortedTable source, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse, long readCut) {
         table = source;
-        skippedRowCut = 0;
-        from = lowerBound;
-        to = upperBound;
+        from = SearchKey.of(lowerBound);
+        to = upperBound == null ? null : SearchKey.of(upperBound);
+        cut = readCut;
         isReverse = reverse;
-        openChunk(descend(source.getDirectory(), 0, reverse ? upperBound : lowerBound));
+        hasSkippedRow = false;
+        retainedEnd = 0;
+        int id = descend(source.directory.getRoot(), 0, reverse ? to : from);
+        prefetchChunks(source.blocks, source.maxChunkBytes);
+        openChunk(id);
         if (!reverse) {
-            entry.seek(lowerBound, 0, lowerBound.length);
+            entry.seek(from);
             entry.moveBefore(entry.entryStart);
         }
     }
 
-    /** Moves to the next entry in the range, which may be invisible at the reader's cut. */
+    /** Moves to the next entry in the range, which may be invisible at the cut. */
     public boolean next() {
         if (isReverse) {
             return moveBackward();
@@ -59,25 +76,29 @@ public final class RowCursor {
         return isBelowUpperBound();
     }
 
-    /** Returns the multiplicity of the current row at {@code cut}. If it is positive, {@link #getRowStart} is valid. */
-    public long readWeight(long cut) {
-        if (!entry.seekVersion(cut)) {
-            skippedRowCut = cut;
-            return 0;
+    /** Returns the multiplicity of the current row at the cut. */
+    public long readWeight() {
+        long weight = hasLaterChanges ? entry.readWeightAt(cut) : entry.weight;
+        if (weight == 0) {
+            hasSkippedRow = true;
+        } else {
+            retainedEnd = entry.blockEnd;
         }
-        entry.position = entry.valueStart;
-        long weight = entry.readVarLong();
-        rowStart = entry.keyStart + (int) entry.readVarLong();
         return weight;
     }
 
-    public byte[] getBytes() {
-        return entry.bytes;
-    }
-
-    /** Converts an offset in {@link #getBytes} to an address of the {@link BlockAccess}. */
-    public long toAddress(int offset) {
-        return arrayAddress + offset;
+    /** Removes everything but the current chunk from the buffer, which invalidates all offsets. */
+    public void releaseRows() {
+        int start = entry.blockStart;
+        int nextOffset = entry.entryEnd - start;
+        int length = entry.blockEnd - start;
+        if (start > 0) {
+            System.arraycopy(access.getBytes(), start, access.getBytes(), 0, length);
+        }
+        access.truncate(length);
+        entry.open(access.getBytes(), 0, length);
+        entry.moveBefore(nextOffset);
+        retainedEnd = 0;
     }
 
     public int getKeyStart() {
@@ -86,7 +107,7 @@ public final class RowCursor {
 
     /** Returns the end of the index key, which is the start of the row. */
     public int getRowStart() {
-        return rowStart;
+        return entry.rowStart;
     }
 
     public int getRowEnd() {
@@ -94,7 +115,7 @@ public final class RowCursor {
     }
 
     private boolean isBelowUpperBound() {
-        return to == null || entry.compareKey(to, 0, to.length) < 0;
+        return to == null || entry.compareKey(to) < 0;
     }
 
     private boolean moveBackward() {
@@ -103,14 +124,15 @@ public final class RowCursor {
                 return false;
             }
         }
-        entry.moveBefore(remainingOffsets.popInt());
+        entry.moveBefore(entry.blockStart + remainingOffsets.popInt());
         entry.nextEntry();
-        return entry.compareKey(from, 0, from.length) >= 0;
+        return entry.compareKey(from) >= 0;
     }
 
     private boolean openAdjacentChunk() {
+        SortedTable source = requireNonNull(table);
         for (int id = moveToAdjacentChunk(); id != NO_CHUNK && !access.hasMissed(); id = moveToAdjacentChunk()) {
-            if (skippedRowCut == 0 || !requireNonNull(table).emptyChunks.isEmptyAt(id, skippedRowCut)) {
+            if (!hasSkippedRow || !source.emptyChunks.isEmptyAt(id, cut)) {
                 openChunk(id);
                 return true;
             }
@@ -121,37 +143,73 @@ public final class RowCursor {
     private int moveToAdjacentChunk() {
         for (int depth = leafDepth; depth >= 0; depth--) {
             int index = pathIndexes[depth] + (isReverse ? -1 : 1);
-            Directory node = pathNodes[depth];
-            if (index >= 0 && index < node.size()) {
+            long node = pathNodes[depth];
+            if (index >= 0 && index < DirectoryNode.getItemCount(node)) {
+                if (isBeyondRange(node, index)) {
+                    return NO_CHUNK;
+                }
                 pathIndexes[depth] = index;
-                return node.isLeaf() ? node.getBlockId(index) : descend(node.getChild(index), depth + 1, null);
+                long value = DirectoryNode.getValue(node, index);
+                return depth == leafDepth ? (int) value : descend(value, depth + 1, null);
             }
         }
         return NO_CHUNK;
     }
 
+    private boolean isBeyondRange(long node, int index) {
+        return isReverse
+                ? DirectoryNode.startsAtOrBelow(node, index + 1, from)
+                : to != null && DirectoryNode.startsAtOrAbove(node, index, to);
+    }
+
     /** Moves to the chunk of {@code key} under {@code root}, or without a key to the first one in scan direction. */
-    private int descend(Directory root, int rootDepth, byte @Nullable [] key) {
-        Directory node = root;
-        for (leafDepth = rootDepth; ; leafDepth++) {
-            int index = key != null ? node.findFloor(key) : isReverse ? node.size() - 1 : 0;
-            pathNodes[leafDepth] = node;
-            pathIndexes[leafDepth] = index;
-            if (node.isLeaf()) {
-                return node.getBlockId(index);
+    private int descend(long root, int rootDepth, @Nullable SearchKey key) {
+        long node = root;
+        for (int depth = rootDepth; ; depth++) {
+            access.prefetch(node, DirectoryNode.SEARCHED_BYTES);
+            int index = key != null
+                    ? DirectoryNode.findFloor(node, key)
+                    : isReverse ? DirectoryNode.getItemCount(node) - 1 : 0;
+            pathNodes[depth] = node;
+            pathIndexes[depth] = index;
+            long value = DirectoryNode.getValue(node, index);
+            if (DirectoryNode.isLeaf(node)) {
+                leafDepth = depth;
+                return (int) value;
             }
-            node = node.getChild(index);
+            node = value;
+        }
+    }
+
+    /** Fetches the first chunk together with the next ones in the range, until they hold more than a full chunk. */
+    private void prefetchChunks(BlockTable blocks, int maxChunkBytes) {
+        long leaf = pathNodes[leafDepth];
+        int index = pathIndexes[leafDepth];
+        int count = 0;
+        do {
+            prefetchedSlots[count++] = DirectoryNode.getValue(leaf, index);
+            index += isReverse ? -1 : 1;
+        } while (count < MAX_PREFETCHED_CHUNKS
+                && index >= 0
+                && index < DirectoryNode.getItemCount(leaf)
+                && !isBeyondRange(leaf, index));
+        blocks.replaceIdsBySlots(prefetchedSlots, count);
+        for (int i = 0, byteCount = 0; i < count && prefetchedSlots[i] > 0 && byteCount <= maxChunkBytes; i++) {
+            access.prefetch(prefetchedSlots[i], maxChunkBytes);
+            byteCount += Arena.getLength(prefetchedSlots[i]);
         }
     }
 
     private void openChunk(int id) {
         BlockTable blocks = requireNonNull(table).blocks;
-        access.prefetch(blocks.getSlot(id), SortedTable.TYPICAL_CHUNK_BYTES);
-        arrayAddress = access.open(blocks, id, entry) - entry.blockStart;
+        access.truncate(retainedEnd);
+        access.appendBlock(blocks, id, blocks.getSlot(id), Integer.MAX_VALUE);
+        entry.open(access.getBytes(), retainedEnd, access.getSize());
+        hasLaterChanges = entry.getLastCut() > cut;
         if (isReverse) {
             remainingOffsets.clear();
             while (entry.nextEntry() && isBelowUpperBound()) {
-                remainingOffsets.push(entry.entryStart);
+                remainingOffsets.push(entry.entryStart - entry.blockStart);
             }
         }
     }

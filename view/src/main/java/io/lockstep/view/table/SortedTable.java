@@ -1,12 +1,10 @@
 package io.lockstep.view.table;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.EpochReclaimer;
-import io.lockstep.view.table.Directory.Item;
+import io.lockstep.view.table.DirectoryNode.Item;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,167 +12,251 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/**
- * A sorted multiset of rows in chunks of consecutive entries. An entry's key is the index key followed by the row, so
- * any number of rows may share an index key. Its value is the weight and the length of the index key, as varints.
- */
+/** A sorted multiset of rows in chunks of consecutive entries; see {@link ChunkCursor}. Any number of rows may share an index key. */
 public final class SortedTable extends VersionedTable {
-    /** A write copies one chunk and a read scans about half of one; see journal/view-layout.md. */
-    static final int MAX_CHUNK_BYTES = 2048;
 
-    static final int TYPICAL_CHUNK_BYTES = MAX_CHUNK_BYTES * 3 / 4;
-    private static final byte[] EMPTY = {};
+    /** A chunk is vacuumed when more than one in this many of its bytes are dead. Fewer stay until it is full. */
+    private static final int DEAD_BYTES_DIVISOR = 4;
 
-    private final ByteWriter value = new ByteWriter();
     final EmptyChunks emptyChunks = new EmptyChunks();
-    private volatile Directory directory;
+    final Directory directory;
+    final int maxChunkBytes;
 
-    public SortedTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest) {
+    /** A split makes chunks of about this size or less. */
+    private final int splitChunkBytes;
+
+    private final ChunkEditor editor = new ChunkEditor();
+    private final ChunkCursor entry = new ChunkCursor();
+    private final ByteWriter splitChunk = new ByteWriter();
+    private final SearchKey[] locatedKeys = new SearchKey[PREFETCH_BATCH_SIZE];
+    private final long[] locatedIds = new long[PREFETCH_BATCH_SIZE];
+    private List<RowChange> pendingChanges = new ArrayList<>();
+    private int chunkCount;
+
+    public SortedTable(
+            EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest, int maxChunkBytes) {
         super(reclaimer, missingBlocks, manifest.entryCount());
+        this.maxChunkBytes = maxChunkBytes;
+        splitChunkBytes = maxChunkBytes * 7 / 8;
         List<Item> chunks = new ArrayList<>();
         ByteReader separators = new ByteReader(manifest.separators());
         for (long diskId : manifest.diskIds()) {
-            chunks.add(new Item(separators.readLengthPrefixed(), blocks.addEvicted(diskId), null));
+            chunks.add(Item.of(separators.readLengthPrefixed(), blocks.addEvicted(diskId)));
         }
         if (chunks.isEmpty()) {
-            chunks.add(new Item(new byte[0], blocks.add(new byte[0], 0, 0), null));
+            chunks.add(
+                    Item.of(new byte[0], blocks.add(new byte[BlockCursor.HEADER_BYTES], 0, BlockCursor.HEADER_BYTES)));
         }
-        directory = Directory.build(chunks);
-    }
-
-    Directory getDirectory() {
-        return directory;
-    }
-
-    @Override
-    Change createChange(ChangeReader change, long cut) {
-        byte[] entryKey = new byte[change.keyLength() + change.valueLength()];
-        System.arraycopy(change.payload(), change.keyOffset(), entryKey, 0, change.keyLength());
-        System.arraycopy(change.payload(), change.valueOffset(), entryKey, change.keyLength(), change.valueLength());
-        return new Change(cut, entryKey, change.keyLength(), EMPTY, change.weight());
-    }
-
-    @Override
-    int[] locateBlocks(List<Change> changes) {
-        byte[][] keys = new byte[changes.size()][];
-        for (int i = 0; i < keys.length; i++) {
-            keys[i] = changes.get(i).entryKey();
-        }
-        int[] ids = directory.findBlockIds(keys);
-        prefetchBlocks(ids, TYPICAL_CHUNK_BYTES);
-        return ids;
-    }
-
-    @Override
-    boolean apply(Change change, int locatedId) {
-        // The range of an id never shrinks, and a removed id is not reused while changes are being applied.
-        if (!startEdit(blocks.contains(locatedId) ? locatedId : directory.findBlockIds(change.entryKey())[0])) {
-            return false;
-        }
-        long weight = change.weight();
-        if (seekNewestValue(change.entryKey())) {
-            entry.position = entry.valueStart;
-            weight += entry.readVarLong();
-        }
-        checkState(
-                weight >= 0, "a change of weight %s at cut %s leaves weight %s", change.weight(), change.cut(), weight);
-        value.reset();
-        value.writeVarLong(weight);
-        value.writeVarInt(change.keyLength());
-        writeVersion(change, value.array(), weight == 0 ? EntryCursor.DELETED : value.size());
-        if (getEditedSize() > MAX_CHUNK_BYTES) {
-            finishEdit();
-        }
-        return true;
+        directory = new Directory(blocks, chunks);
+        chunkCount = chunks.size();
     }
 
     @Override
     public Function<long[], TableManifest> captureManifest() {
-        Directory captured = directory;
+        Directory.Snapshot snapshot = directory.takeSnapshot();
         long capturedCount = entryCount;
         return diskIds -> {
             LongArrayList orderedDiskIds = new LongArrayList();
             ByteWriter separators = new ByteWriter();
-            captured.forEachChunk(chunk -> {
-                orderedDiskIds.add(diskIds[chunk.blockId()]);
-                separators.writeLengthPrefixed(chunk.lowerBound());
+            snapshot.forEachChunk(chunk -> {
+                orderedDiskIds.add(diskIds[(int) chunk.value()]);
+                separators.writeLengthPrefixed(chunk.getLowerBound());
             });
             return new TableManifest(capturedCount, orderedDiskIds.toLongArray(), separators.toByteArray());
         };
     }
 
     @Override
-    void storeBlock(int id, ByteWriter content) {
-        boolean isRestructured = content.size() == 0
-                ? tryRemoveChunk(id)
-                : content.size() > MAX_CHUNK_BYTES && trySplitChunk(id, content);
-        if (!isRestructured) {
-            blocks.replace(id, content.array(), 0, content.size());
-            updateEmptySinceCut(id, content.array(), 0, content.size());
-        }
+    public void close() {
+        directory.close();
+        super.close();
     }
 
-    private boolean tryRemoveChunk(int id) {
-        boolean isFirstChunk = id == directory.findBlockIds(EMPTY)[0];
-        if (isFirstChunk || !openBlock(id) || !entry.nextEntry()) {
+    @Override
+    void queueChange(ChangeReader change, long cut) {
+        byte[] key = new byte[change.keyLength() + change.valueLength()];
+        System.arraycopy(change.payload(), change.keyOffset(), key, 0, change.keyLength());
+        System.arraycopy(change.payload(), change.valueOffset(), key, change.keyLength(), change.valueLength());
+        pendingChanges.add(new RowChange(cut, SearchKey.of(key), change.keyLength(), change.weight()));
+    }
+
+    @Override
+    boolean applyPendingChanges() {
+        if (pendingChanges.isEmpty()) {
+            return true;
+        }
+        List<RowChange> changes = pendingChanges;
+        pendingChanges = new ArrayList<>();
+        // The sort is stable, so the changes of one row stay in the order of their cuts.
+        changes.sort((left, right) -> left.key().compareTo(right.key()));
+        int[] ids = new int[changes.size()];
+        int[] runStarts = new int[changes.size() + 1];
+        int runCount = locateRuns(changes, ids, runStarts);
+        for (int run = 0; run < runCount; run++) {
+            if (run % PREFETCH_BATCH_SIZE == 0) {
+                prefetchBlocks(ids, run, Math.min(runCount, run + PREFETCH_BATCH_SIZE));
+            }
+            applyRun(ids[run], changes, runStarts[run], runStarts[run + 1]);
+        }
+        return pendingChanges.isEmpty();
+    }
+
+    @Override
+    boolean vacuumBlock(int id) {
+        if (!copyBlock(id, editor.getChunk())) {
             return false;
         }
-        replaceChunk(id, Arrays.copyOfRange(entry.bytes, entry.keyStart, entry.keyEnd), _ -> List.of());
+        openChunk(editor.getChunk());
+        if (entry.nextEntry()) {
+            SearchKey coveredKey = SearchKey.of(Arrays.copyOfRange(entry.bytes, entry.keyStart, entry.keyEnd));
+            entryCount += editor.prune(retention);
+            if (needsVacuum(editor.getPinnedDeadBytes(), editor.getChunk())) {
+                scheduleVacuumAfterPins(id);
+            }
+            storeOrRemoveChunk(id, coveredKey);
+        }
         return true;
     }
 
-    /** Both halves get new ids, so a reader with the previous directory still finds the whole chunk under the old id. */
-    private boolean trySplitChunk(int id, ByteWriter content) {
-        byte[] bytes = content.array();
-        entry.open(bytes, 0, content.size());
+    /**
+     * Divides sorted changes into runs with one chunk each, and returns their count. Applying a run outdates no other,
+     * because the range of a chunk never shrinks.
+     */
+    private int locateRuns(List<RowChange> changes, int[] ids, int[] runStarts) {
+        int runCount = 0;
+        for (int first = 0; first < changes.size(); first += PREFETCH_BATCH_SIZE) {
+            int count = Math.min(PREFETCH_BATCH_SIZE, changes.size() - first);
+            for (int i = 0; i < count; i++) {
+                locatedKeys[i] = changes.get(first + i).key();
+            }
+            directory.findBlockIds(locatedKeys, count, locatedIds);
+            for (int i = 0; i < count; i++) {
+                if (runCount == 0 || ids[runCount - 1] != locatedIds[i]) {
+                    ids[runCount] = (int) locatedIds[i];
+                    runStarts[runCount++] = first + i;
+                }
+            }
+        }
+        runStarts[runCount] = changes.size();
+        return runCount;
+    }
+
+    private void applyRun(int id, List<RowChange> changes, int from, int to) {
+        if (!copyBlock(id, editor.getChunk())) {
+            pendingChanges.addAll(changes.subList(from, to));
+            return;
+        }
+        entryCount += editor.merge(changes, from, to, retention);
+        SearchKey coveredKey = changes.get(from).key();
+        if (editor.getChunk().size() > maxChunkBytes) {
+            entryCount += editor.prune(retention);
+            if (editor.getChunk().size() > splitChunkBytes) {
+                replaceChunk(id, coveredKey, splitEditedChunk());
+                return;
+            }
+        }
+        storeOrRemoveChunk(id, coveredKey);
+    }
+
+    private void storeOrRemoveChunk(int id, SearchKey coveredKey) {
+        ByteWriter chunk = editor.getChunk();
+        if (chunk.size() == BlockCursor.HEADER_BYTES && chunkCount > 1) {
+            replaceChunk(id, coveredKey, List.of());
+        } else {
+            blocks.replace(id, chunk.array(), 0, chunk.size());
+            trackDeadEntries(id, chunk);
+        }
+    }
+
+    /** The new chunks have new ids, so a reader with the previous directory still finds all rows under the old id. */
+    private void replaceChunk(int id, SearchKey coveredKey, List<Item> chunks) {
+        directory.replace(coveredKey, chunks);
+        blocks.remove(id);
+        chunkCount += chunks.size() - 1;
+    }
+
+    private List<Item> splitEditedChunk() {
+        ByteWriter source = editor.getChunk();
+        List<Item> chunks = new ArrayList<>();
+        byte[] lowerBound = {};
+        for (int start = BlockCursor.HEADER_BYTES; start < source.size(); ) {
+            Boundary boundary = findBoundary(source, start);
+            chunks.add(Item.of(lowerBound, addChunk(source, start, boundary.offset())));
+            lowerBound = Arrays.copyOfRange(
+                    source.array(), boundary.keyStart(), boundary.keyStart() + boundary.separatorLength());
+            start = boundary.offset();
+        }
+        return chunks;
+    }
+
+    /** The start of an entry, whose first {@code separatorLength} key bytes are above the previous key. */
+    private record Boundary(int offset, int keyStart, int separatorLength) {}
+
+    /**
+     * Returns the end of a chunk that starts at {@code start}. Among the acceptable sizes it prefers a short separator,
+     * so that the rows of one leading key value, which are read together, tend to start a chunk.
+     */
+    private Boundary findBoundary(ByteWriter source, int start) {
+        int remainingBytes = source.size() - start;
+        int targetBytes = remainingBytes / Math.ceilDiv(remainingBytes, splitChunkBytes - BlockCursor.HEADER_BYTES);
+        var best = new Boundary(source.size(), 0, 0);
+        long bestCost = Long.MAX_VALUE;
+        openChunk(source);
+        entry.moveBefore(start);
         entry.nextEntry();
-        if (entry.entryEnd == content.size()) {
-            return false;
-        }
-        int previousKeyStart;
-        int previousKeyEnd;
-        do {
-            previousKeyStart = entry.keyStart;
-            previousKeyEnd = entry.keyEnd;
+        while (targetBytes < remainingBytes
+                && entry.entryEnd < source.size()
+                && entry.entryStart - start < maxChunkBytes) {
+            int previousKeyStart = entry.keyStart;
+            int previousKeyEnd = entry.keyEnd;
             entry.nextEntry();
-        } while (entry.entryEnd <= content.size() / 2);
-        int commonLength =
-                Arrays.mismatch(bytes, previousKeyStart, previousKeyEnd, bytes, entry.keyStart, entry.keyEnd);
-        byte[] separator = Arrays.copyOfRange(bytes, entry.keyStart, entry.keyStart + commonLength + 1);
-        int splitOffset = entry.entryStart;
-        int leftId = addChunk(bytes, 0, splitOffset);
-        int rightId = addChunk(bytes, splitOffset, content.size());
-        inheritVacuum(id, leftId);
-        inheritVacuum(id, rightId);
-        replaceChunk(
-                id,
-                separator,
-                chunk -> List.of(new Item(chunk.lowerBound(), leftId, null), new Item(separator, rightId, null)));
-        return true;
+            int size = entry.entryStart - start;
+            int distance = Math.abs(size - targetBytes);
+            int separatorLength = 1
+                    + Arrays.mismatch(
+                            entry.bytes, previousKeyStart, previousKeyEnd, entry.bytes, entry.keyStart, entry.keyEnd);
+            boolean isAcceptable = distance <= targetBytes / 2 && size + BlockCursor.HEADER_BYTES <= maxChunkBytes;
+            long cost = ((long) (isAcceptable ? separatorLength : Integer.MAX_VALUE) << Integer.SIZE) + distance;
+            if (cost < bestCost) {
+                bestCost = cost;
+                best = new Boundary(entry.entryStart, entry.keyStart, separatorLength);
+            }
+        }
+        return best;
     }
 
-    private int addChunk(byte[] bytes, int from, int to) {
-        int id = blocks.add(bytes, from, to - from);
-        updateEmptySinceCut(id, bytes, from, to);
+    private int addChunk(ByteWriter source, int from, int to) {
+        int deadBytes = 0;
+        entry.open(source.array(), 0, to);
+        entry.moveBefore(from);
+        while (entry.nextEntry()) {
+            deadBytes += entry.weight == 0 ? entry.entryEnd - entry.entryStart : 0;
+        }
+        splitChunk.reset();
+        BlockCursor.writeHeader(splitChunk, entry.getLastCut(), deadBytes);
+        splitChunk.writeBytes(source.array(), from, to - from);
+        int id = blocks.add(splitChunk.array(), 0, splitChunk.size());
+        trackDeadEntries(id, splitChunk);
         return id;
     }
 
-    private void updateEmptySinceCut(int id, byte[] bytes, int from, int to) {
-        long lastDeletionCut = 0;
-        entry.open(bytes, from, to);
-        while (entry.nextEntry()) {
-            if (entry.seekVersion(Long.MAX_VALUE)) {
-                lastDeletionCut = 0;
-                break;
-            }
-            lastDeletionCut = Math.max(lastDeletionCut, entry.versionCut);
+    private void trackDeadEntries(int id, ByteWriter chunk) {
+        openChunk(chunk);
+        boolean hasRow = false;
+        while (!hasRow && entry.nextEntry()) {
+            hasRow = entry.weight > 0;
         }
-        emptyChunks.set(id, lastDeletionCut);
+        emptyChunks.set(id, hasRow ? 0 : entry.getLastCut());
+        if (needsVacuum(entry.getDeadBytes(), chunk)) {
+            scheduleVacuum(id);
+        }
     }
 
-    private void replaceChunk(int id, byte[] coveredKey, Function<Item, List<Item>> replacement) {
-        Directory updated = directory.replace(coveredKey, replacement);
-        directory = updated;
-        blocks.remove(id);
+    private static boolean needsVacuum(int deadBytes, ByteWriter chunk) {
+        return deadBytes > (chunk.size() - BlockCursor.HEADER_BYTES) / DEAD_BYTES_DIVISOR;
+    }
+
+    private void openChunk(ByteWriter chunk) {
+        entry.open(chunk.array(), 0, chunk.size());
     }
 }

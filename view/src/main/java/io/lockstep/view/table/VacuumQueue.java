@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
 
 /** Block ids that become due at non-decreasing cuts. An id is queued at most once. */
 final class VacuumQueue {
@@ -24,32 +23,24 @@ final class VacuumQueue {
         }
     }
 
-    /**
-     * Passes at most {@code maxCount} ids that are due at {@code cut} to {@code action}. Those for which it returns false
-     * stay at the head. Returns whether another call could make progress at once.
-     */
-    boolean drain(long cut, int maxCount, IntPredicate action) {
-        if (!isDue(cut)) {
-            return false;
-        }
-        IntArrayList postponedIds = new IntArrayList();
-        for (int i = 0; i < maxCount && isDue(cut); i++) {
-            dueCuts.dequeueLong();
-            int id = ids.dequeueInt();
-            queuedIds.clear(id);
-            if (!action.test(id)) {
-                postponedIds.add(id);
-            }
-        }
-        for (int id : postponedIds) {
-            queuedIds.set(id);
-            ids.enqueueFirst(id);
-            dueCuts.enqueueFirst(cut);
-        }
-        return postponedIds.isEmpty() && isDue(cut);
+    /** Returns a taken id to the head of the queue. */
+    void addFirst(int id, long dueCut) {
+        queuedIds.set(id);
+        ids.enqueueFirst(id);
+        dueCuts.enqueueFirst(dueCut);
     }
 
-    private boolean isDue(long cut) {
+    IntArrayList takeDueIds(long cut, int maxCount) {
+        IntArrayList dueIds = new IntArrayList();
+        while (dueIds.size() < maxCount && isDue(cut)) {
+            dueCuts.dequeueLong();
+            dueIds.add(ids.dequeueInt());
+            queuedIds.clear(dueIds.topInt());
+        }
+        return dueIds;
+    }
+
+    boolean isDue(long cut) {
         return !ids.isEmpty() && dueCuts.firstLong() <= cut;
     }
 }

@@ -7,6 +7,7 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
@@ -23,7 +24,12 @@ final class BenchmarkIndex {
 
     private final ByteWriter payload = new ByteWriter();
 
-    BenchmarkIndex(String name, EpochReclaimer reclaimer, List<SqlType> spineTypes, IndexLayout.Lookup... lookups) {
+    BenchmarkIndex(
+            String name,
+            EpochReclaimer reclaimer,
+            int keyCount,
+            List<SqlType> spineTypes,
+            IndexLayout.Lookup... lookups) {
         this.name = name;
         List<SqlType> types = new ArrayList<>(spineTypes);
         Arrays.stream(lookups)
@@ -31,7 +37,9 @@ final class BenchmarkIndex {
         replica = new TestTables(
                 new IndexLayout(
                         createPlan(spineTypes),
-                        List.of(),
+                        IntStream.range(0, keyCount)
+                                .mapToObj(SortKey::ascending)
+                                .toList(),
                         List.of(lookups),
                         createPlan(types).expressions()),
                 reclaimer);

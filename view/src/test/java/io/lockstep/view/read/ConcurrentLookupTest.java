@@ -9,6 +9,7 @@ import io.lockstep.view.ViewModel;
 import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LookupBatch;
+import io.lockstep.view.table.LookupTable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class ConcurrentLookupTest {
     private static final int TABLE_COUNT = 400;
     private static final int KEY_COUNT = 60;
+    private static final int NO_ROW = -1;
     private static final byte[] ROW = RowCodec.encode(new Object[] {1L});
 
     /** Small tables make it likely that a reader asks for a key while its bucket splits. */
@@ -30,22 +32,27 @@ class ConcurrentLookupTest {
                 Future<?> writer = executor.submit(() -> LongStream.rangeClosed(1, KEY_COUNT)
                         .forEach(cut -> replica.applyChange(
                                 cut, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(cut), ROW, 1)));
-                var lookups = new LookupBatch(new BlockAccess(replica.arena, null), 1);
+                var access = new BlockAccess(replica.arena, null);
                 do {
-                    assertThat(countMissingKeys(replica.tables, lookups)).isZero();
+                    assertThat(countMissingKeys(replica.tables, access)).isZero();
                 } while (!writer.isDone());
                 writer.get();
             }
         }
     }
 
-    private static int countMissingKeys(IndexTables tables, LookupBatch lookups) {
+    private static int countMissingKeys(IndexTables tables, BlockAccess access) {
+        var lookups = new LookupBatch(access, 1);
+        LookupTable table = tables.getLookup(0);
         long cut = tables.getPublishedCut();
         int missingCount = 0;
         for (long key = 1; key <= cut; key++) {
-            lookups.reset();
-            if (lookups.find(tables.getLookup(0), 0, lookups.addPackedKey(KeyCodec.packLong(key)), cut)
-                    == BlockAccess.NULL_ROW_ADDRESS) {
+            access.reset();
+            lookups.reset(1, NO_ROW);
+            int keyIndex = lookups.addPackedKey(KeyCodec.packLong(key));
+            lookups.loadSlots(table);
+            lookups.findRows(table, cut);
+            if (lookups.getRowOffset(keyIndex, 0) == NO_ROW) {
                 missingCount++;
             }
         }

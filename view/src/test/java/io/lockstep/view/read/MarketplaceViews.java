@@ -51,6 +51,7 @@ final class MarketplaceViews {
         history = new BenchmarkIndex(
                 "order history",
                 reclaimer,
+                2,
                 List.of(BIGINT, BIGINT, TIMESTAMPTZ, TEXT, INTEGER, BIGINT, BIGINT),
                 createLookup(0, BIGINT),
                 createLookup(6, TEXT, BIGINT, BIGINT),
@@ -58,6 +59,7 @@ final class MarketplaceViews {
         dashboard = new BenchmarkIndex(
                 "seller dashboard",
                 reclaimer,
+                2,
                 List.of(BIGINT, BIGINT, BIGINT, TIMESTAMPTZ, TEXT, INTEGER, BIGINT, BIGINT),
                 createLookup(7, TEXT, BIGINT, BIGINT),
                 createLookup(7, NUMERIC),
@@ -65,12 +67,13 @@ final class MarketplaceViews {
         productPage = new BenchmarkIndex(
                 "product page",
                 reclaimer,
+                1,
                 List.of(BIGINT, BIGINT, TEXT, BIGINT, BIGINT),
                 createLookup(1, TEXT),
                 createLookup(0, BIGINT, NUMERIC),
                 createLookup(0, BIGINT));
-        productSales = new BenchmarkIndex("product sales", reclaimer, List.of(BIGINT, BIGINT));
-        sellerTotals = new BenchmarkIndex("seller totals", reclaimer, List.of(BIGINT, BIGINT, NUMERIC));
+        productSales = new BenchmarkIndex("product sales", reclaimer, 1, List.of(BIGINT, BIGINT));
+        sellerTotals = new BenchmarkIndex("seller totals", reclaimer, 1, List.of(BIGINT, BIGINT, NUMERIC));
         indexes = List.of(history, dashboard, productPage, productSales, sellerTotals);
         for (long product = 1; product <= productCount; product++) {
             productVersions.increment(product);

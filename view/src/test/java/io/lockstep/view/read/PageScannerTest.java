@@ -24,6 +24,7 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.ViewModel;
+import io.lockstep.view.table.BlockTable;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,7 +77,8 @@ class PageScannerTest {
         replica.checkpointAndEvict();
         replica.advanceRetention(model.getLatestCut());
         assertThat(replica.tables.getSpine().getEntryCount()).isZero();
-        assertThat(replica.arena.getAllocatedBytes()).isLessThan(fullBytes / 100);
+        long indexBytes = replica.tables.sumOverBlockTables(BlockTable::getIndexBytes);
+        assertThat(replica.arena.getAllocatedBytes() - indexBytes).isLessThan(fullBytes / 100);
     }
 
     @ParameterizedTest

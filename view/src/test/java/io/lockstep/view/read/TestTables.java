@@ -72,7 +72,7 @@ final class TestTables {
     void checkpointAndEvict() {
         for (VersionedTable table : tables.listTables()) {
             BlockTable.Capture capture = table.getBlocks().captureCheckpoint(nextDiskId);
-            Arrays.stream(capture.dirtyAddresses())
+            Arrays.stream(capture.dirtyHandles())
                     .forEach(address -> storedBlocks.put(nextDiskId++, arena.copyBlock(address)));
             Arrays.stream(capture.obsoleteDiskIds()).forEach(storedBlocks::remove);
             table.getBlocks().finishCheckpoint();
