@@ -1,7 +1,8 @@
 package io.lockstep.pgwire;
 
-import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayDeque;
+import io.lockstep.runtime.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Semaphore;
 
 /** The buffers of one event loop. A connection borrows one only while it has unprocessed input or unsent output. */
@@ -13,6 +14,9 @@ public final class BufferPool {
     private final ArrayDeque<ByteWriter> buffers = new ArrayDeque<>();
     private final Semaphore largeMessageBytes;
     private long pooledBytes;
+
+    /** Passes from one connection to the next, so it has already grown and is in the CPU cache. */
+    private @Nullable ByteWriter spareOutput;
 
     /** Creates a pool. The loops of a node share {@code largeMessageBytes}, which has one permit per byte. */
     public BufferPool(Semaphore largeMessageBytes) {
@@ -34,6 +38,21 @@ public final class BufferPool {
             buffer.reset();
             buffers.addLast(buffer);
             pooledBytes += capacity;
+        }
+    }
+
+    ByteWriter acquireOutput() {
+        ByteWriter buffer = spareOutput == null ? acquire() : spareOutput;
+        spareOutput = null;
+        return buffer;
+    }
+
+    void releaseOutput(ByteWriter buffer) {
+        if (spareOutput == null && buffer.array().length <= MAX_POOLED_BUFFER_BYTES) {
+            buffer.reset();
+            spareOutput = buffer;
+        } else {
+            release(buffer);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.lockstep.pgwire;
 
+import java.util.Arrays;
+
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.Connection;
@@ -13,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutputBuffer {
     private static final int FULL_BYTES = 128 << 10;
+    private static final int MAX_SAVED_BYTES = 1024;
+    private static final byte[] NO_BYTES = {};
 
     private final Connection connection;
     private final BufferPool pool;
     private @Nullable ByteWriter buffer;
     private @Nullable ByteWriter deferred;
     private int flushableBytes;
+
+    /** The start of an unfinished response, which does not need to hold a large buffer while it waits. */
+    private byte[] savedBytes = NO_BYTES;
 
     OutputBuffer(Connection connection, BufferPool pool) {
         this.connection = connection;
@@ -27,18 +34,21 @@ public final class OutputBuffer {
 
     /** Returns the destination of the next message. It is valid only until control returns to the event loop. */
     public ByteWriter writer() {
-        if (deferred != null) {
-            return deferred;
-        }
+        return deferred == null ? acquireBuffer() : deferred;
+    }
+
+    private ByteWriter acquireBuffer() {
         if (buffer == null) {
-            buffer = pool.acquire();
+            buffer = pool.acquireOutput();
+            buffer.writeBytes(savedBytes);
+            savedBytes = NO_BYTES;
         }
         return buffer;
     }
 
     /** Sends the messages so far, except deferred ones, at the end of the current read round. */
     public void requestFlush() {
-        flushableBytes = buffer == null ? 0 : buffer.size();
+        flushableBytes = acquireBuffer().size();
     }
 
     public boolean isFull() {
@@ -71,19 +81,22 @@ public final class OutputBuffer {
     }
 
     void flush() {
-        if (buffer == null || flushableBytes == 0) {
+        if (buffer == null) {
             return;
         }
-        ByteBuf bytes = connection.allocate(flushableBytes).writeBytes(buffer.array(), 0, flushableBytes);
+        ByteBuf bytes = flushableBytes == 0 ? null : connection.allocate(flushableBytes).writeBytes(buffer.array(), 0, flushableBytes);
         int remainingBytes = buffer.size() - flushableBytes;
-        if (remainingBytes == 0) {
-            pool.release(buffer);
+        if (remainingBytes <= MAX_SAVED_BYTES) {
+            savedBytes = Arrays.copyOfRange(buffer.array(), flushableBytes, buffer.size());
+            pool.releaseOutput(buffer);
             buffer = null;
-        } else {
+        } else if (flushableBytes > 0) {
             System.arraycopy(buffer.array(), flushableBytes, buffer.array(), 0, remainingBytes);
             buffer.setSize(remainingBytes);
         }
         flushableBytes = 0;
-        connection.write(bytes);
+        if (bytes != null) {
+            connection.write(bytes);
+        }
     }
 }
