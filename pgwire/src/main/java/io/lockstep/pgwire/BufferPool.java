@@ -1,9 +1,9 @@
 package io.lockstep.pgwire;
 
-import java.util.ArrayDeque;
 import io.lockstep.runtime.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** The buffers of one event loop. A connection borrows one only while it has unprocessed input or unsent output. */
 public final class BufferPool {

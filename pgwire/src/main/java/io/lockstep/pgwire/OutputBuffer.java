@@ -1,12 +1,11 @@
 package io.lockstep.pgwire;
 
-import java.util.Arrays;
-
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +83,9 @@ public final class OutputBuffer {
         if (buffer == null) {
             return;
         }
-        ByteBuf bytes = flushableBytes == 0 ? null : connection.allocate(flushableBytes).writeBytes(buffer.array(), 0, flushableBytes);
+        ByteBuf bytes = flushableBytes == 0
+                ? null
+                : connection.allocate(flushableBytes).writeBytes(buffer.array(), 0, flushableBytes);
         int remainingBytes = buffer.size() - flushableBytes;
         if (remainingBytes <= MAX_SAVED_BYTES) {
             savedBytes = Arrays.copyOfRange(buffer.array(), flushableBytes, buffer.size());

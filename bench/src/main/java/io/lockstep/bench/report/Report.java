@@ -1,6 +1,7 @@
 package io.lockstep.bench.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.webjars.WebJarVersionLocator;
 
 /**
  * The result of a run, as it is stored in JSON.
@@ -60,7 +62,7 @@ public record Report(
     /** Writes {@code file}, and beside it a self-contained HTML page that plots the windows. */
     public void write(Path file) throws IOException {
         JSON.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
-        String library = "META-INF/resources/webjars/uplot/1.6.30/dist/";
+        String library = requireNonNull(new WebJarVersionLocator().fullPath("uplot", "dist/"));
         String page = readResource("report.html")
                 .replace("/*STYLE*/", readResource(library + "uPlot.min.css"))
                 .replace("/*LIBRARY*/", readResource(library + "uPlot.iife.min.js"))

@@ -1,6 +1,7 @@
 package io.lockstep.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpExchange;
@@ -17,10 +18,11 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import org.webjars.WebJarVersionLocator;
 
 /** The HTTP endpoints of a node. They run on their own threads, so they answer even when a loop is busy. */
 public final class HttpService {
-    private static final String CHART_LIBRARY = "META-INF/resources/webjars/uplot/1.6.30/dist/";
+    private static final String CHART_LIBRARY = requireNonNull(new WebJarVersionLocator().fullPath("uplot", "dist/"));
     private static final Map<String, Asset> ASSETS = Map.of(
             "/", new Asset("console/index.html", "text/html"),
             "/console.js", new Asset("console/console.js", "text/javascript"),
