@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  */
 public record Checkpoint(int formatVersion, StreamPosition position, long nextDiskId, List<TableManifest> tables) {
     /** Also covers the format of the blocks. A replica discards stored state of another version. */
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
 
