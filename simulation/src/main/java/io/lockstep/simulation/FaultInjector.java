@@ -48,6 +48,7 @@ public final class FaultInjector {
         CORRUPT_LOG,
         CORRUPT_FILE,
         LOST_STATE_STORE,
+        CORRUPT_OPEN_STATE_STORE,
         DISK_FAULT,
         ISOLATION,
         ONE_WAY_PARTITION,
@@ -83,7 +84,9 @@ public final class FaultInjector {
     }
 
     public void injectFault() {
-        lostNodeIds.removeIf(nodeId -> simulation.node(nodeId).isRunning() && isCaughtUp.test(nodeId));
+        lostNodeIds.removeIf(nodeId -> simulation.node(nodeId).isRunning()
+                && !simulation.node(nodeId).hasCorruptStateStore()
+                && isCaughtUp.test(nodeId));
         SimulatedNode node = simulation.node(simulation.drawElement(nodeIds));
         List<StorageImage> nodeImages = images.computeIfAbsent(node.nodeId(), _ -> new ArrayList<>());
         captureImages(node);
@@ -100,6 +103,11 @@ public final class FaultInjector {
             case CORRUPT_LOG -> loseStorage(node, () -> node.disk().corruptRandomByte("wal"));
             case CORRUPT_FILE -> loseStorage(node, () -> node.disk().corruptRandomByte(""));
             case LOST_STATE_STORE -> loseStorage(node, () -> deleteRandomStores(node.stateStores()));
+            case CORRUPT_OPEN_STATE_STORE -> {
+                if (tryMarkLost(node)) {
+                    node.corruptOpenStateStore();
+                }
+            }
             case DISK_FAULT -> node.injectDiskFault();
             case ISOLATION -> simulation.network().partition(List.of(node.nodeId()), nodeIds);
             case ONE_WAY_PARTITION -> simulation.network().blockLink(node.nodeId(), simulation.drawElement(nodeIds));
@@ -136,13 +144,19 @@ public final class FaultInjector {
     }
 
     private void loseStorage(SimulatedNode node, Runnable damage) {
-        if (lostNodeIds.contains(node.nodeId()) || lostNodeIds.size() < maxLostNodeCount) {
-            lostNodeIds.add(node.nodeId());
+        if (tryMarkLost(node)) {
             node.crash();
             restartAfter(node, damage);
-        } else {
-            LOG.info("Skipped, because nodes {} are still lost", lostNodeIds);
         }
+    }
+
+    private boolean tryMarkLost(SimulatedNode node) {
+        if (!lostNodeIds.contains(node.nodeId()) && lostNodeIds.size() >= maxLostNodeCount) {
+            LOG.info("Skipped, because nodes {} are still lost", lostNodeIds);
+            return false;
+        }
+        lostNodeIds.add(node.nodeId());
+        return true;
     }
 
     private void deleteRandomStores(StateStoreFactory stores) {

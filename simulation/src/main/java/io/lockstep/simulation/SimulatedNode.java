@@ -125,7 +125,17 @@ public final class SimulatedNode {
         }
     }
 
+    /** Makes a quarter of the keys of a random open store unreadable, until the process ends or the faults are cleared. */
+    void corruptOpenStateStore() {
+        stateStores.corruptOpenStore(simulation.random());
+    }
+
+    boolean hasCorruptStateStore() {
+        return stateStores.hasCorruptStore();
+    }
+
     public void clearDiskFaults() {
+        stateStores.clearCorruption();
         maxBlockingNanos = DEFAULT_MAX_BLOCKING_NANOS;
         disk.setFull(false);
         disk.setFailNextSync(false);

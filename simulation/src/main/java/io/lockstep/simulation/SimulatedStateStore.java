@@ -10,6 +10,7 @@ import io.lockstep.storage.StorageException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -25,6 +26,7 @@ final class SimulatedStateStore implements StateStore {
     private final Deque<ImmutableByteMap> versions = new ArrayDeque<>();
 
     private boolean closed;
+    private boolean corrupt;
 
     SimulatedStateStore(SimulatedDisk disk, ImmutableByteMap content) {
         this.disk = disk;
@@ -33,12 +35,13 @@ final class SimulatedStateStore implements StateStore {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        verifyChecksum(key);
         return getCurrentContent().get(key);
     }
 
     @Override
     public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
-        getCurrentContent().scan(from, to, reverse, visitor);
+        getCurrentContent().scan(from, to, reverse, verifyChecksums(visitor));
     }
 
     @Override
@@ -74,6 +77,14 @@ final class SimulatedStateStore implements StateStore {
         return closed;
     }
 
+    boolean isCorrupt() {
+        return corrupt;
+    }
+
+    void setCorrupt(boolean corrupt) {
+        this.corrupt = corrupt;
+    }
+
     ImmutableByteMap durableContent() {
         return versions.getFirst();
     }
@@ -85,6 +96,22 @@ final class SimulatedStateStore implements StateStore {
     private ImmutableByteMap getCurrentContent() {
         checkState(!closed, "the state store is closed");
         return versions.getLast();
+    }
+
+    private void verifyChecksum(byte[] key) {
+        if (corrupt && Arrays.hashCode(key) % 4 == 0) {
+            throw new StorageException(
+                    "a block of the state store is corrupt",
+                    true,
+                    new SimulatedDisk.InjectedIoException("checksum mismatch"));
+        }
+    }
+
+    private EntryVisitor verifyChecksums(EntryVisitor visitor) {
+        return (key, value) -> {
+            verifyChecksum(key);
+            return visitor.visit(key, value);
+        };
     }
 
     private void retainNewestVersions(int count) {
@@ -142,7 +169,7 @@ final class SimulatedStateStore implements StateStore {
         }
     }
 
-    private static final class PinnedContent implements StateSnapshot {
+    private final class PinnedContent implements StateSnapshot {
         private @Nullable ImmutableByteMap content;
 
         PinnedContent(ImmutableByteMap content) {
@@ -151,12 +178,13 @@ final class SimulatedStateStore implements StateStore {
 
         @Override
         public byte @Nullable [] get(byte[] key) {
+            verifyChecksum(key);
             return requireNonNull(content, "the snapshot is closed").get(key);
         }
 
         @Override
         public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
-            requireNonNull(content, "the snapshot is closed").scan(from, to, reverse, visitor);
+            requireNonNull(content, "the snapshot is closed").scan(from, to, reverse, verifyChecksums(visitor));
         }
 
         @Override

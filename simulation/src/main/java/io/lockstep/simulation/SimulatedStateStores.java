@@ -39,6 +39,22 @@ final class SimulatedStateStores implements StateStoreFactory {
         stores.remove(name, getClosedStore(name));
     }
 
+    void corruptOpenStore(RandomGenerator random) {
+        List<SimulatedStateStore> openStores =
+                stores.values().stream().filter(store -> !store.isClosed()).toList();
+        if (!openStores.isEmpty()) {
+            openStores.get(random.nextInt(openStores.size())).setCorrupt(true);
+        }
+    }
+
+    boolean hasCorruptStore() {
+        return stores.values().stream().anyMatch(SimulatedStateStore::isCorrupt);
+    }
+
+    void clearCorruption() {
+        stores.values().forEach(store -> store.setCorrupt(false));
+    }
+
     void dropUnflushedBatches(RandomGenerator random) {
         // The ended process keeps its own instances, so the rest of its current task changes nothing.
         stores.replaceAll((_, store) -> createClosedStore(store.drawContentAfterCrash(random)));

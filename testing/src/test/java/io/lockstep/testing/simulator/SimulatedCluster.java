@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -43,7 +44,7 @@ final class SimulatedCluster {
     private final ClusterSettings settings;
     private ReplicationOptions replication;
     private final long memoryBytes;
-    private final boolean hasDedicatedRoles;
+    private final IntFunction<List<Role>> rolesByNodeId;
     private final Map<Integer, Node> nodes = new HashMap<>();
 
     SimulatedCluster(Simulation simulation) {
@@ -64,17 +65,24 @@ final class SimulatedCluster {
         this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
         // The small heap makes every cache evict.
         this.memoryBytes = simulation.drawElement(List.of(1 << 20, 32 << 20));
-        this.hasDedicatedRoles = nodeIds.size() > SEED_IDS.size() + 1 && simulation.drawBoolean(0.4);
+        this.rolesByNodeId = nodeIds.size() > SEED_IDS.size() + 1 && simulation.drawBoolean(0.4)
+                ? SimulatedCluster::listDedicatedRoles
+                : _ -> List.of(Role.values());
         LOG.info("{} nodes of {} bytes, {}, {}", nodeIds.size(), memoryBytes, settings, replication);
     }
 
     SimulatedCluster(Simulation simulation, int nodeCount, ClusterSettings settings) {
+        this(simulation, nodeCount, settings, _ -> List.of(Role.values()));
+    }
+
+    SimulatedCluster(
+            Simulation simulation, int nodeCount, ClusterSettings settings, IntFunction<List<Role>> rolesByNodeId) {
         this.simulation = simulation;
         this.nodeIds = IntStream.range(0, nodeCount).boxed().toList();
         this.settings = settings;
         this.memoryBytes = 32 << 20;
         this.replication = ReplicationOptions.forMemoryBudget(1 << 20);
-        this.hasDedicatedRoles = false;
+        this.rolesByNodeId = rolesByNodeId;
     }
 
     Simulation simulation() {
@@ -110,10 +118,7 @@ final class SimulatedCluster {
         return responses.getFirst();
     }
 
-    private List<Role> listRoles(int nodeId) {
-        if (!hasDedicatedRoles) {
-            return List.of(Role.values());
-        }
+    private static List<Role> listDedicatedRoles(int nodeId) {
         return SEED_IDS.contains(nodeId)
                 ? List.of(Role.CONTROLLER, Role.SHARD, Role.GATEWAY)
                 : List.of(Role.PROJECTOR, Role.VIEW, Role.GATEWAY);
@@ -125,7 +130,7 @@ final class SimulatedCluster {
         // The count is fixed for a disk, and differs among nodes.
         int shardLaneCount = 1 + nodeId * settings.shardCount() % 3;
         NodeDescriptor descriptor = new NodeDescriptor(
-                nodeId, listRoles(nodeId), host, host + ":1", host + ":2", host + ":3", shardLaneCount);
+                nodeId, rolesByNodeId.apply(nodeId), host, host + ":1", host + ":2", host + ":3", shardLaneCount);
         NodeConfig config = new NodeConfig(
                 descriptor,
                 SEED_IDS,

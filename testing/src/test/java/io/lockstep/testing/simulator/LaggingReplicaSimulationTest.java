@@ -1,0 +1,86 @@
+package io.lockstep.testing.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.simulation.SimulatedNetwork;
+import io.lockstep.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reads while one view node receives no frames. Nodes 3 and 4 hold the views, and nodes 0 to 2 everything else. */
+class LaggingReplicaSimulationTest {
+    private static final int ITEM_COUNT = 8;
+
+    private final Simulation simulation = new Simulation(1);
+    private SimulatedCluster cluster;
+
+    @Test
+    void queryRestartsWhenTheCutOfItsFirstPartitionHasExpiredOnTheSecond() {
+        startCluster(/* viewPartitions= */ 2, /* viewReplicas= */ 1);
+        stallReplica(Integer.parseInt(
+                executeSql(0, "SELECT min(node_id) FROM lockstep.view_positions WHERE partition_id = 0")
+                        .getFirst()));
+        writeFor(Duration.ofSeconds(3));
+        simulation.schedule(
+                SECONDS.toNanos(1), () -> simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE));
+
+        assertThat(executeSql(0, "SELECT * FROM prices"))
+                .containsExactlyInAnyOrderElementsOf(executeSql(0, "SELECT * FROM items"));
+    }
+
+    @Test
+    void tokenReadDoesNotWaitForALaggingLocalReplica() {
+        startCluster(/* viewPartitions= */ 1, /* viewReplicas= */ 2);
+        stallReplica(3);
+        writeFor(Duration.ofMillis(500));
+        long startNanos = simulation.nowNanos();
+
+        List<String> rows = executeSql(
+                3, "BEGIN", "UPDATE items SET price = -1 WHERE id = 0", "COMMIT", "SELECT * FROM prices WHERE id = 0");
+
+        assertThat(rows).containsExactly("0,-1");
+        assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(50));
+    }
+
+    private void startCluster(int viewPartitions, int viewReplicas) {
+        cluster = new SimulatedCluster(
+                simulation,
+                5,
+                new ClusterSettings(4, 3, viewPartitions, viewReplicas, 1, 1, 300),
+                nodeId -> nodeId < 3
+                        ? List.of(Role.CONTROLLER, Role.SHARD, Role.PROJECTOR, Role.GATEWAY)
+                        : List.of(Role.VIEW, Role.GATEWAY));
+        cluster.startNodesAndWait();
+        executeSql(0, "CREATE TABLE items (id bigint PRIMARY KEY, price bigint)");
+        IntStream.range(0, ITEM_COUNT).forEach(id -> executeSql(0, "INSERT INTO items VALUES (" + id + ", 0)"));
+        executeSql(0, "CREATE MATERIALIZED VIEW prices AS SELECT id, price FROM items");
+    }
+
+    private void stallReplica(int nodeId) {
+        simulation
+                .network()
+                .setInterceptor((_, destination, message) ->
+                        destination.nodeId() == nodeId && message instanceof StreamMessage ? null : message);
+    }
+
+    private void writeFor(Duration duration) {
+        long endNanos = simulation.nowNanos() + duration.toNanos();
+        for (int count = 0; simulation.nowNanos() < endNanos; count++) {
+            executeSql(0, "UPDATE items SET price = price + 1 WHERE id = " + count % ITEM_COUNT);
+            simulation.runFor(Duration.ofMillis(50));
+        }
+    }
+
+    private List<String> executeSql(int nodeId, String... statements) {
+        SqlClient.Response response = cluster.executeAndWait(nodeId, statements);
+        assertThat(response.isSuccess()).as("%s", response).isTrue();
+        return response.results().getLast();
+    }
+}
