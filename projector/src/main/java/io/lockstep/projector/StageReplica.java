@@ -7,11 +7,13 @@ import io.lockstep.projector.compiler.OperatorResources;
 import io.lockstep.projector.input.InputUnavailableException;
 import io.lockstep.projector.input.ShardSet;
 import io.lockstep.projector.input.TableInput;
+import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.projector.stage.ExchangeReceiver;
+import io.lockstep.projector.stage.RowReceiver;
 import io.lockstep.projector.stage.Stage;
 import io.lockstep.projector.stage.StageId;
+import io.lockstep.projector.stage.ViewChangeRelay;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.Service;
@@ -26,6 +28,7 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.StorageException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -125,12 +128,23 @@ final class StageReplica implements OperatorResources {
 
     @Override
     public Operator openExchange(int producerStage, int columnCount) {
-        List<Subscription> subscriptions = IntStream.range(0, definition.projectorPartitions())
+        return stage.addInput(new RowReceiver(stage, subscribeToStage(producerStage), columnCount));
+    }
+
+    @Override
+    public Operator openRelay(int producerStage, Consumer<EncodedChange> sink) {
+        return stage.addInput(new ViewChangeRelay(stage, subscribeToStage(producerStage), sink));
+    }
+
+    @Override
+    public Consumer<EncodedChange> viewOutput() {
+        return stage::writeViewChange;
+    }
+
+    private List<Subscription> subscribeToStage(int producerStage) {
+        return IntStream.range(0, definition.projectorPartitions())
                 .mapToObj(producer -> subscribe(new StreamId(definition.id(), producerStage, producer, id.partition())))
                 .toList();
-        ExchangeReceiver receiver = new ExchangeReceiver(stage, subscriptions, columnCount);
-        stage.addInput(receiver);
-        return receiver;
     }
 
     private Subscription subscribe(StreamId streamId) {

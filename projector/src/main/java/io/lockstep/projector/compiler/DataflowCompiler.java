@@ -2,10 +2,13 @@ package io.lockstep.projector.compiler;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.lockstep.projector.operator.ConsolidateOperator;
+import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.LookupEncoder;
+import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.SpineEncoder;
 import io.lockstep.projector.operator.TopKOperator;
-import io.lockstep.projector.operator.ViewChanges;
+import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.operator.lookup.LookupDistributor;
 import io.lockstep.projector.stage.StageOutput;
 import io.lockstep.protocol.cluster.DataflowDefinition;
@@ -22,7 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +34,15 @@ import java.util.stream.Stream;
 public final class DataflowCompiler {
     /** Rows together with the view partition that stores each. */
     private record RoutedRows(Fragment rows, ToIntFunction<Object[]> viewPartition) {}
+
+    /** Creates an operator that passes changes of the view to {@code sink}. */
+    private interface Encoder {
+        Operator create(OperatorResources resources, Consumer<EncodedChange> sink);
+
+        default Operator createRoot(OperatorResources resources) {
+            return create(resources, resources.viewOutput());
+        }
+    }
 
     private final IndexLayout layout;
     private final int partitionCount;
@@ -57,7 +69,7 @@ public final class DataflowCompiler {
     }
 
     private List<CompiledStage> compileStages(boolean isChangeFeed) {
-        List<Fragment> encoders = new ArrayList<>(List.of(encodeSpine()));
+        List<Encoder> encoders = new ArrayList<>(List.of(encodeSpine()));
         Map<List<Integer>, List<Integer>> lookupsByReferenceColumns = new LinkedHashMap<>();
         for (int index = 0; index < layout.lookups().size(); index++) {
             IndexLayout.Lookup lookup = layout.lookups().get(index);
@@ -70,62 +82,61 @@ public final class DataflowCompiler {
             }
         }
         lookupsByReferenceColumns.values().forEach(indexes -> encoders.add(encodeReferencedLookups(indexes)));
-        Fragment changes = encoders.size() == 1 ? encoders.getFirst() : builder.union(encoders);
-        if (partitionCount > 1) {
-            changes = builder.exchange(changes, _ -> routeToViewStage(), null);
-        }
-        if (isChangeFeed) {
-            // A view replica publishes whole cuts, but a subscriber would see the rows that exist only within a step.
-            changes = builder.consolidate(changes);
-        }
+        Encoder union = (resources, sink) -> new UnionOperator(encoders.stream()
+                .map(encoder -> encoder.create(resources, sink))
+                .toList());
+        Encoder gathered = partitionCount > 1 ? relayToViewStage(union) : union;
+        Encoder changes = isChangeFeed ? consolidate(gathered) : gathered;
         List<CompiledStage> stages = new ArrayList<>(builder.finishedStages());
         stages.add(new CompiledStage(
-                StreamId.VIEW_STAGE, getViewStagePartitionCount(), this::routeToViewPartitions, changes.factory()));
+                StreamId.VIEW_STAGE, getViewStagePartitionCount(), this::routeToViewPartitions, changes::createRoot));
         return stages;
     }
 
-    private Fragment encodeSpine() {
-        Fragment input = plans.compileInputOf(layout.spine(), Lists.transform(layout.keys(), SortKey::column));
-        ToIntFunction<Object[]> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
-        return new Fragment(
-                ViewChanges.TYPES,
-                null,
-                resources ->
-                        new SpineEncoder(resources.context(), input.createOperator(resources), layout, viewPartition));
+    private Encoder relayToViewStage(Encoder input) {
+        int stageIndex = builder.finishStage(input::createRoot, _ -> routeToViewStage());
+        return (resources, sink) -> resources.openRelay(stageIndex, sink);
     }
 
-    private Fragment encodeLookup(int index, RoutedRows routed) {
+    /** A view replica publishes whole cuts, but a subscriber would see the rows that exist only within a step. */
+    private static Encoder consolidate(Encoder input) {
+        return (resources, sink) -> new ConsolidateOperator(
+                resources.context(), resources.state(), inputSink -> input.create(resources, inputSink), sink);
+    }
+
+    private Encoder encodeSpine() {
+        Fragment input = plans.compileInputOf(layout.spine(), Lists.transform(layout.keys(), SortKey::column));
+        ToIntFunction<Object[]> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
+        return (resources, sink) ->
+                new SpineEncoder(resources.context(), input.createOperator(resources), layout, viewPartition, sink);
+    }
+
+    private Encoder encodeLookup(int index, RoutedRows routed) {
         IndexLayout.Lookup lookup = layout.lookups().get(index);
-        return new Fragment(
-                ViewChanges.TYPES,
-                null,
-                resources -> new LookupEncoder(
-                        routed.rows().createOperator(resources), index, lookup, routed.viewPartition()));
+        return (resources, sink) ->
+                new LookupEncoder(routed.rows().createOperator(resources), index, lookup, routed.viewPartition(), sink);
     }
 
     /** Encodes the lookups {@code indexes}, which have the same reference columns. */
-    private Fragment encodeReferencedLookups(List<Integer> indexes) {
+    private Encoder encodeReferencedLookups(List<Integer> indexes) {
         List<IndexLayout.Lookup> lookups = Lists.transform(indexes, layout.lookups()::get);
         int keyCount = lookups.getFirst().referenceColumns().size();
         List<Fragment> sources = new ArrayList<>();
         lookups.forEach(lookup -> sources.add(compileLookupRows(lookup)));
         sources.add(compileReferences(lookups.getFirst()));
         List<Fragment> inputs = builder.collocateAll(sources, keyCount);
-        return new Fragment(ViewChanges.TYPES, null, resources -> {
+        return (resources, sink) -> {
             List<LookupDistributor.Input> encoded = new ArrayList<>();
             for (int index : indexes) {
-                var rows = new RoutedRows(inputs.get(encoded.size()), _ -> ViewChanges.ALL_PARTITIONS);
+                Encoder encoder = encodeLookup(
+                        index, new RoutedRows(inputs.get(encoded.size()), _ -> EncodedChange.ALL_PARTITIONS));
                 encoded.add(new LookupDistributor.Input(
                         ChangeFormat.FIRST_LOOKUP_CHANNEL + index,
-                        encodeLookup(index, rows).createOperator(resources)));
+                        lookupSink -> encoder.create(resources, lookupSink)));
             }
-            return new LookupDistributor(
-                    resources.context(),
-                    resources.state(),
-                    encoded,
-                    inputs.getLast().createOperator(resources),
-                    keyCount);
-        });
+            Operator references = inputs.getLast().createOperator(resources);
+            return new LookupDistributor(resources.context(), resources.state(), encoded, references, keyCount, sink);
+        };
     }
 
     /** Returns the rows of {@code lookup}, of which at most one has a given key at any point of a step. */
@@ -142,7 +153,7 @@ public final class DataflowCompiler {
     private RoutedRows routeLookupRows(IndexLayout.Lookup lookup) {
         Fragment rows = compileLookupRows(lookup);
         return switch (lookup.distribution()) {
-            case REPLICATED -> new RoutedRows(rows, _ -> ViewChanges.ALL_PARTITIONS);
+            case REPLICATED -> new RoutedRows(rows, _ -> EncodedChange.ALL_PARTITIONS);
             case CO_PARTITIONED ->
                 new RoutedRows(rows, routeByColumn(lookup.referenceColumns().indexOf(getPartitionColumn())));
             case REFERENCED -> {
@@ -221,23 +232,15 @@ public final class DataflowCompiler {
     }
 
     private StageOutput.Routing routeToViewStage() {
-        return routeViewChanges(
-                IntStream.range(0, getViewStagePartitionCount()), viewPartition -> viewPartition % partitionCount);
+        return StageOutput.Routing.ofViewChanges(
+                IntStream.range(0, getViewStagePartitionCount()).toArray(),
+                viewPartition -> viewPartition % partitionCount);
     }
 
     private StageOutput.Routing routeToViewPartitions(int partition) {
-        IntStream viewPartitions = IntStream.range(0, viewPartitionCount)
-                .filter(viewPartition -> viewPartition % partitionCount == partition);
-        return routeViewChanges(viewPartitions, viewPartition -> viewPartition / partitionCount);
-    }
-
-    private static StageOutput.Routing routeViewChanges(IntStream consumers, IntUnaryOperator toDestination) {
-        ToIntFunction<Object[]> destination = change -> {
-            int viewPartition = ViewChanges.getViewPartition(change);
-            return viewPartition == ViewChanges.ALL_PARTITIONS
-                    ? viewPartition
-                    : toDestination.applyAsInt(viewPartition);
-        };
-        return new StageOutput.Routing(consumers.toArray(), destination, ViewChanges.ALL_PARTITIONS);
+        int[] viewPartitions = IntStream.range(0, viewPartitionCount)
+                .filter(viewPartition -> viewPartition % partitionCount == partition)
+                .toArray();
+        return StageOutput.Routing.ofViewChanges(viewPartitions, viewPartition -> viewPartition / partitionCount);
     }
 }

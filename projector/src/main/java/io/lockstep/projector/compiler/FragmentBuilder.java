@@ -2,7 +2,6 @@ package io.lockstep.projector.compiler;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import io.lockstep.projector.operator.ConsolidateOperator;
 import io.lockstep.projector.operator.JoinOperator;
 import io.lockstep.projector.operator.MapOperator;
 import io.lockstep.projector.operator.Operator;
@@ -24,11 +23,11 @@ import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Composes operators, and ends a stage with an exchange when the next operator needs its rows partitioned otherwise. */
 final class FragmentBuilder {
@@ -100,14 +99,6 @@ final class FragmentBuilder {
                 resources -> new UpdatePairingOperator(input.createOperator(resources), emitsInsertionFirst));
     }
 
-    Fragment consolidate(Fragment input) {
-        return new Fragment(
-                input.types(),
-                input.partitionColumns(),
-                resources -> new ConsolidateOperator(
-                        resources.context(), resources.state(), input.createOperator(resources)));
-    }
-
     Fragment union(List<Fragment> inputs) {
         return new Fragment(
                 inputs.getFirst().types(),
@@ -172,13 +163,11 @@ final class FragmentBuilder {
         return inputs.stream().map(input -> partitionBy(input, keyColumns)).toList();
     }
 
-    /** Finishes the stage of {@code input}, and returns its rows as they arrive in the next stage. */
-    Fragment exchange(
-            Fragment input, IntFunction<StageOutput.Routing> routing, @Nullable List<Integer> partitionColumns) {
+    /** Adds a stage that runs on every partition, and returns its index. */
+    int finishStage(Function<OperatorResources, Operator> rootFactory, IntFunction<StageOutput.Routing> routing) {
         int stageIndex = finishedStages.size() + 1;
-        finishedStages.add(new CompiledStage(stageIndex, partitionCount, routing, input.factory()));
-        return new Fragment(
-                input.types(), partitionColumns, resources -> resources.openExchange(stageIndex, input.columnCount()));
+        finishedStages.add(new CompiledStage(stageIndex, partitionCount, routing, rootFactory));
+        return stageIndex;
     }
 
     /** Prefers the keys by which one side is partitioned already, which saves its exchange. */
@@ -215,7 +204,10 @@ final class FragmentBuilder {
         int[] keyColumns = Ints.toArray(columns);
         int[] consumers = IntStream.range(0, partitionCount).toArray();
         ToIntFunction<Object[]> destination = row -> getPartitionOf(KeyCodec.encodeColumns(row, keyColumns));
-        return exchange(input, partition -> new StageOutput.Routing(consumers, destination, partition), columns);
+        int stageIndex = finishStage(
+                input.factory(), partition -> StageOutput.Routing.ofRows(consumers, destination, partition));
+        return new Fragment(
+                input.types(), columns, resources -> resources.openExchange(stageIndex, input.columnCount()));
     }
 
     /** Routes through the shard of the key, so that a table is partitioned by its shard key without an exchange. */

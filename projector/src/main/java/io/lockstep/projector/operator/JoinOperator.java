@@ -96,8 +96,9 @@ public final class JoinOperator extends BufferingOperator {
         return buffer.toByteArray();
     }
 
-    private static Object[] decodeStoredRow(Side side, byte[] stored, Object[] output) {
-        int offset = 0;
+    private static Object[] decodeStoredRow(Side side, SortedMultiset.Cursor cursor, Object[] output) {
+        byte[] stored = cursor.elementArray();
+        int offset = cursor.elementOffset();
         for (int column : side.input().storedColumns()) {
             output[side.outputOffset() + column] = RowCodec.readValue(stored, offset);
             offset = RowCodec.skipField(stored, offset);
@@ -139,33 +140,32 @@ public final class JoinOperator extends BufferingOperator {
             if (candidate == null) {
                 return false;
             }
-            byte[] otherBytes = candidate.element();
             long otherWeight = candidate.weight();
-            candidate = candidate.advance();
-
-            Object[] joined = decodeStoredRow(other, otherBytes, extendWithNulls(side, row));
+            Object[] joined = decodeStoredRow(other, candidate, extendWithNulls(side, row));
             long joinedWeight = Math.multiplyExact(weight, otherWeight);
             if (satisfiesResidual(joined, joinedWeight)) {
                 matchCount += otherWeight;
                 if (other.input().isPreserved()) {
-                    updateNullExtension(otherBytes, otherWeight);
+                    updateNullExtension(candidate);
                 }
                 enqueue(joined, joinedWeight);
             }
+            candidate = candidate.advance();
             return true;
         }
 
-        private void updateNullExtension(byte[] otherBytes, long otherWeight) {
+        private void updateNullExtension(SortedMultiset.Cursor match) {
             long oldMatchCount = ownSideWeight;
             if (residual != null) {
+                byte[] otherBytes = match.element();
                 SortedMultiset matchCounts = other.matchCounts().get(key);
                 oldMatchCount = matchCounts.getWeight(otherBytes);
                 matchCounts.add(otherBytes, weight);
             }
             if (oldMatchCount == 0) {
-                enqueue(decodeStoredRow(other, otherBytes, new Object[columnCount]), -otherWeight);
+                enqueue(decodeStoredRow(other, match, new Object[columnCount]), -match.weight());
             } else if (oldMatchCount + weight == 0) {
-                enqueue(decodeStoredRow(other, otherBytes, new Object[columnCount]), otherWeight);
+                enqueue(decodeStoredRow(other, match, new Object[columnCount]), match.weight());
             }
         }
 

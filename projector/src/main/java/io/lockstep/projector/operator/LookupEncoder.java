@@ -4,25 +4,31 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
-/** Encodes the changes of a lookup as {@link ViewChanges}. Its input never holds two rows for one key and partition. */
+/** Encodes the changes of a lookup for a sink. Its input never holds two rows for one key and partition. */
 public final class LookupEncoder extends UpdatePairingOperator {
     private final int keyCount;
     private final int columnCount;
     private final ToIntFunction<Object[]> viewPartition;
     private final int channel;
-    private final ByteWriter buffer = new ByteWriter();
+    private final Consumer<EncodedChange> sink;
+    private final EncodedChange change = new EncodedChange();
 
     /** The input rows start with the columns of the plan of {@code lookup}. */
     public LookupEncoder(
-            Operator input, int lookupIndex, IndexLayout.Lookup lookup, ToIntFunction<Object[]> viewPartition) {
+            Operator input,
+            int lookupIndex,
+            IndexLayout.Lookup lookup,
+            ToIntFunction<Object[]> viewPartition,
+            Consumer<EncodedChange> sink) {
         super(input, false);
+        this.sink = sink;
         this.keyCount = lookup.referenceColumns().size();
         this.columnCount = keyCount + lookup.valueColumnCount();
         this.viewPartition = viewPartition;
@@ -48,29 +54,17 @@ public final class LookupEncoder extends UpdatePairingOperator {
 
     @Override
     void onChange(Object[] row, long weight) {
-        buffer.reset();
+        change.reset(viewPartition.applyAsInt(row), channel, weight);
         for (int column = 0; column < keyCount; column++) {
             if (row[column] == null) {
                 return;
             }
-            KeyCodec.writeValue(buffer, row[column]);
+            KeyCodec.writeValue(change.key(), row[column]);
         }
-        byte[] key = buffer.toByteArray();
         checkState(Math.abs(weight) == 1, "a row of the lookup on channel %s has weight %s", channel, weight);
-        enqueue(
-                ViewChanges.create(
-                        viewPartition.applyAsInt(row),
-                        channel,
-                        key,
-                        weight > 0 ? encodeValue(row) : ViewChanges.NO_VALUE),
-                weight);
-    }
-
-    private byte[] encodeValue(Object[] row) {
-        buffer.reset();
-        for (int column = keyCount; column < columnCount; column++) {
-            RowCodec.writeValue(buffer, row[column]);
+        for (int column = keyCount; weight > 0 && column < columnCount; column++) {
+            RowCodec.writeValue(change.value(), row[column]);
         }
-        return buffer.toByteArray();
+        sink.accept(change);
     }
 }

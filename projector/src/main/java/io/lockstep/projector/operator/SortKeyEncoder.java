@@ -16,9 +16,13 @@ final class SortKeyEncoder {
 
     byte[] encode(Object[] row) {
         buffer.reset();
-        for (SortKey key : keys) {
-            KeyCodec.writeValue(buffer, row[key.column()], key.descending(), key.nullsFirst());
-        }
+        write(buffer, row);
         return buffer.toByteArray();
+    }
+
+    void write(ByteWriter output, Object[] row) {
+        for (SortKey key : keys) {
+            KeyCodec.writeValue(output, row[key.column()], key.descending(), key.nullsFirst());
+        }
     }
 }

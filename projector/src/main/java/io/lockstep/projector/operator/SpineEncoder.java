@@ -3,7 +3,6 @@ package io.lockstep.projector.operator;
 import com.google.common.primitives.Ints;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Evaluator;
@@ -11,12 +10,13 @@ import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.RowCodec;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the spine columns and encodes them as {@link ViewChanges}. If only a non-key column fails, the error row
+ * Computes the spine columns and passes them to a sink. If only a non-key column fails, the error row
  * keeps the index key, so that reads of other keys succeed.
  */
 public final class SpineEncoder extends Operator {
@@ -28,11 +28,17 @@ public final class SpineEncoder extends Operator {
     private final SortKeyEncoder keyEncoder;
     private final ToIntFunction<Object[]> viewPartition;
     private final Object[] spineRow;
-    private final ByteWriter buffer = new ByteWriter();
+    private final Consumer<EncodedChange> sink;
+    private final EncodedChange change = new EncodedChange();
 
     /** {@code input} produces the input of the spine's projection, and {@code viewPartition} takes a spine row. */
     public SpineEncoder(
-            StepContext context, Operator input, IndexLayout layout, ToIntFunction<Object[]> viewPartition) {
+            StepContext context,
+            Operator input,
+            IndexLayout layout,
+            ToIntFunction<Object[]> viewPartition,
+            Consumer<EncodedChange> sink) {
+        this.sink = sink;
         this.context = context;
         this.input = input;
         this.viewPartition = viewPartition;
@@ -51,24 +57,27 @@ public final class SpineEncoder extends Operator {
         while ((result = input.poll()) == PollResult.CHANGE) {
             SqlError keyError = evaluateColumns(keyColumns);
             if (keyError == null) {
-                return emit(encodeRow(), input.weight());
+                encodeRow();
+                sink.accept(change);
+            } else {
+                context.emitError(keyError, input.weight());
             }
-            context.emitError(keyError, input.weight());
         }
         return result;
     }
 
-    private Object[] encodeRow() {
-        int partition = viewPartition.applyAsInt(spineRow);
-        byte[] key = keyEncoder.encode(spineRow);
+    private void encodeRow() {
         SqlError error = evaluateColumns(otherColumns);
-        if (error != null) {
-            return ViewChanges.create(
-                    partition, ChangeFormat.ERROR_CHANNEL, key, ChangeFormat.ERROR_CODEC.encode(error));
+        change.reset(
+                viewPartition.applyAsInt(spineRow),
+                error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL,
+                input.weight());
+        keyEncoder.write(change.key(), spineRow);
+        if (error == null) {
+            RowCodec.write(change.value(), spineRow);
+        } else {
+            change.value().writeBytes(ChangeFormat.ERROR_CODEC.encode(error));
         }
-        buffer.reset();
-        RowCodec.write(buffer, spineRow);
-        return ViewChanges.create(partition, ChangeFormat.SPINE_CHANNEL, key, buffer.toByteArray());
     }
 
     private @Nullable SqlError evaluateColumns(int[] columnIndexes) {

@@ -4,27 +4,26 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.Subscription;
-import io.lockstep.storage.RowCodec;
 import java.util.List;
 
 /** Merges the streams that all partitions of an earlier stage send to this partition, in partition order. */
-public final class ExchangeReceiver extends Operator implements StageInput {
+public abstract class ExchangeReceiver extends Operator implements StageInput {
     private final StepContext context;
     private final List<Subscription> subscriptions;
-    private final int columnCount;
     private ChangeReader changes = new ChangeReader(new byte[0]);
     private int sourceIndex;
     private long cut;
 
-    public ExchangeReceiver(StepContext context, List<Subscription> subscriptions, int columnCount) {
+    ExchangeReceiver(StepContext context, List<Subscription> subscriptions) {
         this.context = context;
         this.subscriptions = subscriptions;
-        this.columnCount = columnCount;
     }
+
+    /** Handles the current change of {@code reader}, and returns whether it has emitted a row. */
+    abstract boolean acceptChange(ChangeReader reader);
 
     @Override
     public Readiness prepareStep(long firstCut, long lastCut) {
@@ -55,12 +54,8 @@ public final class ExchangeReceiver extends Operator implements StageInput {
                 if (!openNextFrame()) {
                     break;
                 }
-            } else if (changes.channel() == ChangeFormat.ERROR_CHANNEL) {
-                context.emitError(ChangeFormat.ERROR_CODEC.decode(changes.copyValue()), changes.weight());
-            } else {
-                Object[] row = new Object[columnCount];
-                RowCodec.decodeInto(changes.payload(), changes.valueOffset(), changes.valueLength(), null, row);
-                return emit(row, changes.weight());
+            } else if (acceptChange(changes)) {
+                return PollResult.CHANGE;
             }
         }
         return PollResult.PENDING;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Comparators;
+import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.operator.UnionOperator;
@@ -82,8 +83,13 @@ public final class Stage implements StepContext {
         return checkpointer.writtenCheckpointCut();
     }
 
-    public void addInput(StageInput input) {
+    public <T extends StageInput> T addInput(T input) {
         inputs.add(input);
+        return input;
+    }
+
+    public void writeViewChange(EncodedChange change) {
+        output.writeViewChange(change);
     }
 
     public void start(Operator rootOperator) {

@@ -1,6 +1,6 @@
 package io.lockstep.projector.stage;
 
-import io.lockstep.projector.operator.ViewChanges;
+import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StoreUpdate;
@@ -11,23 +11,36 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 
 /** Routes the changes of a stage to the output logs of its consumer partitions. */
 public final class StageOutput {
-    private static final byte[] NO_KEY = {};
-
     /**
      * Where a stage sends its changes. A destination is an index into {@code consumerPartitions}, or
-     * {@link ViewChanges#ALL_PARTITIONS}.
+     * {@link EncodedChange#ALL_PARTITIONS}.
      */
-    public record Routing(int[] consumerPartitions, ToIntFunction<Object[]> rowDestination, int errorDestination) {}
+    public record Routing(
+            int[] consumerPartitions,
+            ToIntFunction<Object[]> rowDestination,
+            IntUnaryOperator viewPartitionDestination,
+            int errorDestination) {
+        public static Routing ofRows(
+                int[] consumerPartitions, ToIntFunction<Object[]> destination, int errorDestination) {
+            return new Routing(consumerPartitions, destination, IntUnaryOperator.identity(), errorDestination);
+        }
+
+        public static Routing ofViewChanges(int[] consumerPartitions, IntUnaryOperator destination) {
+            return new Routing(
+                    consumerPartitions, _ -> EncodedChange.ALL_PARTITIONS, destination, EncodedChange.ALL_PARTITIONS);
+        }
+    }
 
     private final StageId stageId;
     private final Routing routing;
     private final StreamPublisher publisher;
     private final OutputLog[] logs;
-    private final ByteWriter rowBuffer = new ByteWriter();
+    private final EncodedChange buffer = new EncodedChange();
     private long unwrittenBytes;
 
     StageOutput(
@@ -52,31 +65,24 @@ public final class StageOutput {
     }
 
     void writeRow(Object[] row, long weight) {
-        int destination = routing.rowDestination().applyAsInt(row);
-        for (int i = Math.max(destination, 0); i < getDestinationEnd(destination); i++) {
-            ByteWriter payload = logs[i].payload();
-            int previousSize = payload.size();
-            if (stageId.stage() == StreamId.VIEW_STAGE) {
-                ViewChanges.write(payload, row, weight);
-            } else {
-                rowBuffer.reset();
-                RowCodec.write(rowBuffer, row);
-                ChangeFormat.writeChange(
-                        payload, ChangeFormat.SPINE_CHANNEL, NO_KEY, rowBuffer.array(), rowBuffer.size(), weight);
-            }
-            unwrittenBytes += payload.size() - previousSize;
-            logs[i].endChange();
-        }
+        buffer.reset(EncodedChange.ALL_PARTITIONS, ChangeFormat.SPINE_CHANNEL, weight);
+        RowCodec.write(buffer.value(), row);
+        write(buffer, routing.rowDestination().applyAsInt(row));
     }
 
     void writeError(SqlError error, long weight) {
-        int destination = routing.errorDestination();
-        byte[] value = ChangeFormat.ERROR_CODEC.encode(error);
-        for (int i = Math.max(destination, 0); i < getDestinationEnd(destination); i++) {
-            ChangeFormat.writeChange(logs[i].payload(), ChangeFormat.ERROR_CHANNEL, NO_KEY, value, weight);
-            unwrittenBytes += value.length;
-            logs[i].endChange();
-        }
+        buffer.reset(EncodedChange.ALL_PARTITIONS, ChangeFormat.ERROR_CHANNEL, weight);
+        buffer.value().writeBytes(ChangeFormat.ERROR_CODEC.encode(error));
+        write(buffer, routing.errorDestination());
+    }
+
+    void writeViewChange(EncodedChange change) {
+        int partition = change.viewPartition();
+        write(
+                change,
+                partition == EncodedChange.ALL_PARTITIONS
+                        ? partition
+                        : routing.viewPartitionDestination().applyAsInt(partition));
     }
 
     long unwrittenBytes() {
@@ -107,7 +113,14 @@ public final class StageOutput {
         }
     }
 
-    private int getDestinationEnd(int destination) {
-        return destination == ViewChanges.ALL_PARTITIONS ? logs.length : destination + 1;
+    private void write(EncodedChange change, int destination) {
+        int endIndex = destination == EncodedChange.ALL_PARTITIONS ? logs.length : destination + 1;
+        for (int i = Math.max(destination, 0); i < endIndex; i++) {
+            ByteWriter payload = logs[i].payload();
+            int previousSize = payload.size();
+            change.writeTo(payload, stageId.stage() != StreamId.VIEW_STAGE);
+            unwrittenBytes += payload.size() - previousSize;
+            logs[i].endChange();
+        }
     }
 }

@@ -151,7 +151,11 @@ final class MultisetNode extends StateEntry {
         return 96 + values.length * (Long.BYTES + Integer.BYTES) + elements.length;
     }
 
-    private int getStartOffset(int index) {
+    byte[] elements() {
+        return elements;
+    }
+
+    int getStartOffset(int index) {
         return index == 0 ? 0 : endOffsets[index - 1];
     }
 }

@@ -38,6 +38,15 @@ public final class SortedMultiset {
             return leaf.copyElement(index);
         }
 
+        /** Returns the array that holds the element from {@link #elementOffset} on. It must not be modified. */
+        public byte[] elementArray() {
+            return leaf.elements();
+        }
+
+        public int elementOffset() {
+            return leaf.getStartOffset(index);
+        }
+
         public long weight() {
             return leaf.values[index];
         }

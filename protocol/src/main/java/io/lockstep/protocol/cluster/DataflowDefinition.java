@@ -31,7 +31,7 @@ public record DataflowDefinition(
         int viewPartitions,
         int compilerVersion) {
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
-    public static final int COMPILER_VERSION = 1;
+    public static final int COMPILER_VERSION = 2;
 
     /** Marks a dataflow without view replicas, whose output a gateway streams to one session. */
     public static final int CHANGE_FEED_INDEX_ID = 0;
@@ -61,9 +61,9 @@ public record DataflowDefinition(
                 COMPILER_VERSION);
     }
 
-    /** Returns whether this release cannot continue the dataflow. Version 1 changed the lookups of partitioned views. */
+    /** Returns whether this release cannot continue the dataflow. Unpartitioned ones have never changed. */
     public boolean needsRebuild() {
-        return compilerVersion < COMPILER_VERSION && viewPartitions > 1;
+        return compilerVersion < COMPILER_VERSION && (viewPartitions > 1 || projectorPartitions > 1);
     }
 
     public IndexLayout planLayout() {

@@ -29,14 +29,15 @@ public final class ChangeFormat {
     private ChangeFormat() {}
 
     public static void writeChange(ByteWriter payload, int channel, byte[] key, byte[] value, long weight) {
-        writeChange(payload, channel, key, value, value.length, weight);
+        writeChange(payload, channel, key, key.length, value, value.length, weight);
     }
 
-    /** Writes a change whose value is the first {@code valueLength} bytes of {@code value}. */
+    /** Writes a change whose key and value are prefixes of the given arrays. */
     public static void writeChange(
-            ByteWriter payload, int channel, byte[] key, byte[] value, int valueLength, long weight) {
+            ByteWriter payload, int channel, byte[] key, int keyLength, byte[] value, int valueLength, long weight) {
         payload.writeVarInt(channel);
-        payload.writeLengthPrefixed(key);
+        payload.writeVarInt(keyLength);
+        payload.writeBytes(key, 0, keyLength);
         payload.writeVarInt(valueLength);
         payload.writeBytes(value, 0, valueLength);
         payload.writeSignedVarLong(weight);

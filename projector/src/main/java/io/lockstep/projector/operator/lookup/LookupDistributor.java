@@ -1,9 +1,8 @@
 package io.lockstep.projector.operator.lookup;
 
-import io.lockstep.projector.operator.BufferingOperator;
+import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.projector.operator.ViewChanges;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.storage.ByteKey;
@@ -11,125 +10,154 @@ import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each row of some lookups to exactly the view partitions that reference its key, as {@link ViewChanges}. All
- * lookups with the same reference columns share one state entry per key, so a spine row costs one hash lookup.
+ * Sends each row of some lookups to exactly the view partitions that reference its key. All lookups with the same
+ * reference columns share one state entry per key, so a spine row costs one hash lookup.
  */
-public final class LookupDistributor extends BufferingOperator {
-    /** A popular key changes many times in a step, and only its last version in a batch of this size is sent. */
-    private static final int MAX_BATCH_BYTES = 256 << 10;
+public final class LookupDistributor extends Operator {
+    /** A popular key changes many times in a step. Changes are held back up to this size, and only the last is sent. */
+    private static final int MAX_HELD_BYTES = 256 << 10;
 
     private static final int CHANGE_OVERHEAD_BYTES = 128;
 
-    /** One lookup: its channel, and its changes from a {@link LookupEncoder}. */
-    public record Input(int channel, Operator changes) {}
+    /** One lookup: its channel, and a function that creates its {@link LookupEncoder} for a sink. */
+    public record Input(int channel, Function<Consumer<EncodedChange>, Operator> encoderFactory) {}
 
     private final StepContext context;
-    private final Input[] lookups;
+    private final int[] channels;
+    private final Operator[] encoders;
     private final Operator references;
     private final int[] keyColumns;
+    private final Consumer<EncodedChange> sink;
     private final StateTable<ReferencedKey> keys;
+    private final EncodedChange output = new EncodedChange();
 
-    /** The new values, or null for a deletion, of the lookup {@link #lookupIndex}. */
-    private final LinkedHashMap<ByteKey, byte @Nullable []> batch = new LinkedHashMap<>();
+    /** The new values of the lookup {@link #lookupIndex}; empty for a deletion. */
+    private final LinkedHashMap<ByteKey, Optional<byte[]>> heldValues = new LinkedHashMap<>();
 
-    private int batchBytes;
+    private long heldBytes;
     private int lookupIndex;
-    private boolean isLookupComplete;
+    private boolean isEncoderComplete;
 
     /** A row of {@code references} holds {@code keyCount} key columns and then the referencing view partition. */
     public LookupDistributor(
-            StepContext context, StageState state, List<Input> lookups, Operator references, int keyCount) {
+            StepContext context,
+            StageState state,
+            List<Input> lookups,
+            Operator references,
+            int keyCount,
+            Consumer<EncodedChange> sink) {
         this.context = context;
-        this.lookups = lookups.toArray(Input[]::new);
         this.references = references;
+        this.sink = sink;
+        channels = lookups.stream().mapToInt(Input::channel).toArray();
+        encoders = lookups.stream()
+                .map(lookup -> lookup.encoderFactory().apply(this::holdChange))
+                .toArray(Operator[]::new);
         keyColumns = IntStream.range(0, keyCount).toArray();
         keys = state.createTable((table, key) -> new ReferencedKey(table, key, lookups.size()));
     }
 
     /** Applies the lookups' changes first, so that a new reference receives only the final version of a row. */
     @Override
-    protected PollResult advance() {
-        if (lookupIndex == lookups.length) {
-            return pollReference();
+    public PollResult poll() {
+        for (; lookupIndex < encoders.length; lookupIndex++) {
+            if (!applyLookupChanges()) {
+                return PollResult.PENDING;
+            }
         }
-        if (!isLookupComplete && batchBytes < MAX_BATCH_BYTES) {
-            return pollLookupChange();
+        PollResult result;
+        while ((result = references.poll()) == PollResult.CHANGE) {
+            addReferences(references.row(), references.weight());
         }
-        if (context.shouldYield()) {
-            return PollResult.PENDING;
+        if (result == PollResult.END) {
+            lookupIndex = 0;
         }
-        var change = batch.pollFirstEntry();
-        if (change != null) {
-            replaceValue(keys.get(change.getKey().bytes()), change.getValue());
-        } else {
-            batchBytes = 0;
-            lookupIndex += isLookupComplete ? 1 : 0;
-            isLookupComplete = false;
-        }
-        return PollResult.CHANGE;
+        return result;
     }
 
-    private PollResult pollLookupChange() {
-        Operator input = lookups[lookupIndex].changes();
-        PollResult result = input.poll();
-        if (result == PollResult.CHANGE) {
-            byte[] key = ViewChanges.getKey(input.row());
-            byte[] value = ViewChanges.getValue(input.row());
-            batch.put(new ByteKey(key), input.weight() > 0 ? value : null);
-            batchBytes += CHANGE_OVERHEAD_BYTES + key.length + value.length;
+    /** Returns whether the current lookup has no more changes in this step. */
+    private boolean applyLookupChanges() {
+        isEncoderComplete = isEncoderComplete || encoders[lookupIndex].poll() == PollResult.END;
+        while (isEncoderComplete && !heldValues.isEmpty() && !context.shouldYield()) {
+            applyOldestChange();
         }
-        isLookupComplete = result == PollResult.END;
-        return isLookupComplete ? PollResult.CHANGE : result;
+        if (!isEncoderComplete || !heldValues.isEmpty()) {
+            return false;
+        }
+        isEncoderComplete = false;
+        return true;
     }
 
-    private void replaceValue(ReferencedKey key, byte @Nullable [] value) {
+    private void holdChange(EncodedChange change) {
+        ByteKey key = new ByteKey(change.key().toByteArray());
+        Optional<byte[]> value =
+                change.weight() > 0 ? Optional.of(change.value().toByteArray()) : Optional.empty();
+        if (heldValues.containsKey(key)) {
+            heldBytes -= estimateBytes(key, heldValues.get(key));
+        }
+        heldValues.putLast(key, value);
+        heldBytes += estimateBytes(key, value);
+        while (heldBytes > MAX_HELD_BYTES) {
+            applyOldestChange();
+        }
+    }
+
+    private void applyOldestChange() {
+        Map.Entry<ByteKey, Optional<byte[]>> change = heldValues.pollFirstEntry();
+        heldBytes -= estimateBytes(change.getKey(), change.getValue());
+        ReferencedKey key = keys.get(change.getKey().bytes());
+        byte[] value = change.getValue().orElse(null);
         if (Arrays.equals(key.getValue(lookupIndex), value)) {
             return;
         }
         key.setValue(lookupIndex, value);
         key.markDirty();
+        encodeOutput(key, lookupIndex, value);
         for (int i = 0; i < key.partitionCount(); i++) {
-            enqueueChange(key, key.getPartition(i), lookupIndex, value);
+            sendOutput(key.getPartition(i));
         }
     }
 
-    private PollResult pollReference() {
-        PollResult result = references.poll();
-        if (result == PollResult.END) {
-            lookupIndex = 0;
-        } else if (result == PollResult.CHANGE
-                && !Arrays.asList(references.row()).contains(null)) {
-            Object[] row = references.row();
-            addReferences(
-                    keys.get(KeyCodec.encodeColumns(row, keyColumns)),
-                    ((Long) row[keyColumns.length]).intValue(),
-                    references.weight());
+    private void addReferences(Object[] row, long weight) {
+        if (Arrays.asList(row).contains(null)) {
+            return;
         }
-        return result;
-    }
-
-    private void addReferences(ReferencedKey key, int partition, long weight) {
+        ReferencedKey key = keys.get(KeyCodec.encodeColumns(row, keyColumns));
+        int partition = ((Long) row[keyColumns.length]).intValue();
         int transition = key.addReferences(partition, weight);
         key.markDirty();
-        for (int lookup = 0; transition != 0 && lookup < lookups.length; lookup++) {
+        for (int lookup = 0; transition != 0 && lookup < channels.length; lookup++) {
             byte[] value = key.getValue(lookup);
             if (value != null) {
-                enqueueChange(key, partition, lookup, transition > 0 ? value : null);
+                encodeOutput(key, lookup, transition > 0 ? value : null);
+                sendOutput(partition);
             }
         }
     }
 
-    private void enqueueChange(ReferencedKey key, int partition, int lookup, byte @Nullable [] value) {
-        enqueue(
-                ViewChanges.create(
-                        partition,
-                        lookups[lookup].channel(),
-                        key.keyBytes(),
-                        value == null ? ViewChanges.NO_VALUE : value),
-                value == null ? -1 : 1);
+    /** Encodes a replacement or, if {@code value} is null, a deletion. */
+    private void encodeOutput(ReferencedKey key, int lookup, byte @Nullable [] value) {
+        output.reset(EncodedChange.ALL_PARTITIONS, channels[lookup], value == null ? -1 : 1);
+        output.key().writeBytes(key.keyBytes());
+        if (value != null) {
+            output.value().writeBytes(value);
+        }
+    }
+
+    private void sendOutput(int partition) {
+        output.setViewPartition(partition);
+        sink.accept(output);
+    }
+
+    private static int estimateBytes(ByteKey key, Optional<byte[]> value) {
+        return CHANGE_OVERHEAD_BYTES + key.bytes().length + (value.isPresent() ? value.get().length : 0);
     }
 }

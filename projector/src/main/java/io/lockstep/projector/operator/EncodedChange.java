@@ -1,0 +1,70 @@
+package io.lockstep.projector.operator;
+
+import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import java.util.Objects;
+
+/**
+ * A reusable buffer for one change in {@link ChangeFormat} and the view partition that receives it. The last operators
+ * of a dataflow emit no rows: they pass such a buffer to a sink, which copies what it keeps.
+ */
+public final class EncodedChange {
+    public static final int ALL_PARTITIONS = -1;
+
+    /** Between projectors, the bits of the channel field above these hold the view partition plus one. */
+    private static final int CHANNEL_BITS = 14;
+
+    private final ByteWriter key = new ByteWriter();
+    private final ByteWriter value = new ByteWriter();
+    private int viewPartition;
+    private int channel;
+    private long weight;
+
+    /** Starts the next change, with an empty key and value. */
+    public void reset(int newViewPartition, int newChannel, long newWeight) {
+        viewPartition = newViewPartition;
+        channel = Objects.checkIndex(newChannel, 1 << CHANNEL_BITS);
+        weight = newWeight;
+        key.reset();
+        value.reset();
+    }
+
+    public ByteWriter key() {
+        return key;
+    }
+
+    public ByteWriter value() {
+        return value;
+    }
+
+    public long weight() {
+        return weight;
+    }
+
+    public void setWeight(long newWeight) {
+        weight = newWeight;
+    }
+
+    public int viewPartition() {
+        return viewPartition;
+    }
+
+    public void setViewPartition(int partition) {
+        viewPartition = partition;
+    }
+
+    /** Appends the change to {@code payload}. Without its view partition it reads back as one for all partitions. */
+    public void writeTo(ByteWriter payload, boolean includesViewPartition) {
+        int partitionBits = includesViewPartition ? (viewPartition + 1) << CHANNEL_BITS : 0;
+        ChangeFormat.writeChange(
+                payload, partitionBits | channel, key.array(), key.size(), value.array(), value.size(), weight);
+    }
+
+    /** Copies the current change of {@code reader}. */
+    public void readFrom(ChangeReader reader) {
+        reset((reader.channel() >>> CHANNEL_BITS) - 1, reader.channel() % (1 << CHANNEL_BITS), reader.weight());
+        key.writeBytes(reader.payload(), reader.keyOffset(), reader.keyLength());
+        value.writeBytes(reader.payload(), reader.valueOffset(), reader.valueLength());
+    }
+}

@@ -1,0 +1,26 @@
+package io.lockstep.projector.stage;
+
+import io.lockstep.projector.operator.EncodedChange;
+import io.lockstep.projector.operator.StepContext;
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.protocol.stream.Subscription;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Gathers the encoded changes that all projector partitions have for some view partitions, without decoding them. */
+public final class ViewChangeRelay extends ExchangeReceiver {
+    private final Consumer<EncodedChange> sink;
+    private final EncodedChange change = new EncodedChange();
+
+    public ViewChangeRelay(StepContext context, List<Subscription> subscriptions, Consumer<EncodedChange> sink) {
+        super(context, subscriptions);
+        this.sink = sink;
+    }
+
+    @Override
+    boolean acceptChange(ChangeReader reader) {
+        change.readFrom(reader);
+        sink.accept(change);
+        return false;
+    }
+}
