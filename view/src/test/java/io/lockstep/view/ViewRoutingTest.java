@@ -144,6 +144,31 @@ class ViewRoutingTest {
     }
 
     @Test
+    void keepsACutThatIsPinnedForOnePartition() {
+        ReadRequest scan = ReadRequest.ofPartition(0, 1);
+        views.<Cancellable>call(
+                GATEWAY_NODE_ID,
+                (client, onResult) ->
+                        onResult.accept(client.prepare(ViewModel.SHAPE).pinCut(scan)));
+        views.writeFor(Duration.ofSeconds(15));
+        assertThat(views.read(0, scan).failure()).isNull();
+    }
+
+    @Test
+    void sendsNoMessageForConsecutiveBriefPins() {
+        long initialMessageCount = simulation.network().messageCount();
+        simulation.runFor(Duration.ofSeconds(4));
+        long idleMessageCount = simulation.network().messageCount() - initialMessageCount;
+        for (int i = 0; i < 80; i++) {
+            long cut = i;
+            Cancellable pin = views.call(GATEWAY_NODE_ID, (client, onResult) -> onResult.accept(client.pinCut(cut)));
+            simulation.runFor(Duration.ofMillis(50));
+            pin.cancel();
+        }
+        assertThat(simulation.network().messageCount() - initialMessageCount).isLessThan(2 * idleMessageCount + 20);
+    }
+
+    @Test
     void neverReadsRetiredDataflowAtLaterCut() {
         views.updateDataflow(dataflow -> dataflow.retireAt(2));
         views.writeFor(Duration.ofMillis(300));

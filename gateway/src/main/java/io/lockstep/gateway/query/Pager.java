@@ -57,7 +57,7 @@ final class Pager {
         session.recordProgress();
         nextRequest = page.next();
         if (nextRequest != null && pin == null) {
-            pin = session.lane().views().pinCut(page.cut());
+            pin = read.pinCut(nextRequest);
         }
     }
 }

@@ -17,4 +17,7 @@ public interface PreparedRead {
 
     /** Reads from any replica, and waits for the requested cut for at most {@code timeoutNanos}. */
     Cancellable read(ReadRequest request, long timeoutNanos, ReadCallback callback);
+
+    /** Like {@link ViewClient#pinCut}, but involves only the replicas of the partition of {@code request}. */
+    Cancellable pinCut(ReadRequest request);
 }

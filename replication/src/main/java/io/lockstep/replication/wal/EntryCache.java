@@ -9,6 +9,9 @@ import java.util.function.LongConsumer;
 final class EntryCache {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+    /** Evicting a quarter of a large cache at once stalled the event loop for over 100 ms. */
+    private static final int MAX_EVICTED_ENTRY_COUNT = 1024;
+
     private final List<LogEntry> entries = new ArrayList<>();
     private final LongConsumer sizeChangeListener;
     private long sizeBytes;
@@ -43,7 +46,7 @@ final class EntryCache {
     /** Evicts up to a quarter of the bytes, but keeps {@code exemptBytes} and the entries after {@code maxIndex}. */
     void shrink(long exemptBytes, long maxIndex) {
         long excessBytes = Math.min(sizeBytes / 4, sizeBytes - exemptBytes);
-        int maxCount = toOffset(maxIndex + 1);
+        int maxCount = Math.min(toOffset(maxIndex + 1), MAX_EVICTED_ENTRY_COUNT);
         int count = 0;
         while (excessBytes > 0 && count < maxCount) {
             excessBytes -= getSizeBytes(entries.get(count++));

@@ -2,17 +2,19 @@ package io.lockstep.protocol.view.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
-/** Sends the pinned cuts of one event loop to all view nodes, and repeats them to renew the lease and to cover loss. */
+/** Sends the pinned cuts of one event loop to the view nodes, and repeats them to renew the lease and to cover loss. */
 final class CutPins {
     /** Replicas keep much more history than this, so a pin that ends sooner needs no message. */
     private static final long SEND_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -20,10 +22,13 @@ final class CutPins {
     private static final int REPEAT_COUNT = 5;
     private static final int TICKS_PER_RENEWAL = 10;
 
+    private record Pin(long cut, IntPredicate concernsNode, long startNanos) {}
+
     private final Endpoint endpoint;
     private final ClusterView cluster;
-    private final Map<Long, Long> cutsByPinId = new LinkedHashMap<>();
-    private long[] sentCuts = {};
+    private final Map<Long, Pin> pinsById = new LinkedHashMap<>();
+    private List<Pin> sentPins = List.of();
+
     private long lastPinId;
     private long sequence;
     private int ticksSinceChange;
@@ -34,11 +39,11 @@ final class CutPins {
         this.cluster = cluster;
     }
 
-    Cancellable add(long cut) {
+    Cancellable add(long cut, IntPredicate concernsNode) {
         long pinId = ++lastPinId;
-        cutsByPinId.put(pinId, cut);
+        pinsById.put(pinId, new Pin(cut, concernsNode, endpoint.loop().nowNanos()));
         scheduleTick();
-        return () -> cutsByPinId.remove(pinId);
+        return () -> pinsById.remove(pinId);
     }
 
     private void scheduleTick() {
@@ -50,24 +55,28 @@ final class CutPins {
 
     private void onTick() {
         isTickScheduled = false;
-        long[] cuts = cutsByPinId.values().stream()
-                .mapToLong(Long::longValue)
-                .distinct()
-                .toArray();
-        boolean hasChanged = !Arrays.equals(cuts, sentCuts);
+        long nowNanos = endpoint.loop().nowNanos();
+        List<Pin> pins = pinsById.values().stream()
+                .filter(pin -> nowNanos - pin.startNanos() >= SEND_INTERVAL_NANOS)
+                .toList();
+        long[] cuts = pins.stream().mapToLong(Pin::cut).distinct().toArray();
+        Iterable<Pin> currentAndReleased = Iterables.concat(pins, sentPins);
+        boolean hasChanged = !pins.equals(sentPins);
         ticksSinceChange = hasChanged ? 0 : ticksSinceChange + 1;
-        sentCuts = cuts;
+        sentPins = pins;
         if (hasChanged
                 || (cuts.length > 0
                         && (ticksSinceChange < REPEAT_COUNT || ticksSinceChange % TICKS_PER_RENEWAL == 0))) {
             var message = new ViewMessage.PinCuts(++sequence, cuts);
             cluster.metadata().nodes().forEach((nodeId, node) -> {
-                if (node.descriptor().roles().contains(Role.VIEW)) {
+                if (node.hasRole(Role.VIEW)
+                        && Iterables.any(
+                                currentAndReleased, pin -> pin.concernsNode().test(nodeId))) {
                     endpoint.send(Service.VIEW.addressOn(nodeId), message);
                 }
             });
         }
-        if (cuts.length > 0) {
+        if (!pinsById.isEmpty()) {
             scheduleTick();
         }
     }

@@ -39,13 +39,14 @@ final class ReplicaRouter {
         localNodeId = rpc.endpoint().address().nodeId();
     }
 
-    /** Returns the best of {@code nodeIds} that is not excluded: this node, or else a random healthy one. */
+    /** Returns the best of {@code nodeIds} that is not excluded: this node, or else a healthy one. A loop always
+     * prefers the same replicas, because every further peer costs it a TLS handshake and separate packets. */
     @Nullable
     Integer chooseNode(List<Integer> nodeIds, IntPredicate isExcluded) {
         Integer best = null;
-        int start = loop.random().nextInt(Math.max(1, nodeIds.size()));
+        int start = localNodeId + rpc.endpoint().address().lane();
         for (int i = 0; i < nodeIds.size(); i++) {
-            Integer nodeId = nodeIds.get((start + i) % nodeIds.size());
+            Integer nodeId = nodeIds.get(Math.floorMod(start + i, nodeIds.size()));
             if (!isExcluded.test(nodeId) && (best == null || getRank(nodeId) < getRank(best))) {
                 best = nodeId;
             }
@@ -53,10 +54,12 @@ final class ReplicaRouter {
         return best;
     }
 
-    long getHedgeDelayNanos(int nodeId) {
+    /** The delay grows with {@code pendingCallCount}, so that a late cut does not draw requests to every replica. */
+    long getHedgeDelayNanos(int nodeId, int pendingCallCount) {
+        long baseNanos = Math.max(HEDGE_LATENCY_FACTOR * averageLatencyNanos, MIN_HEDGE_DELAY_NANOS);
         return nodeId == localNodeId
                 ? LOCAL_HEDGE_DELAY_NANOS
-                : Math.clamp(HEDGE_LATENCY_FACTOR * averageLatencyNanos, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
+                : Math.min(baseNanos * pendingCallCount * pendingCallCount, MAX_HEDGE_DELAY_NANOS);
     }
 
     void recordLatency(long latencyNanos) {

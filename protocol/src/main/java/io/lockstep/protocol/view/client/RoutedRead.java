@@ -109,7 +109,7 @@ final class RoutedRead implements Cancellable {
                         CALL_TIMEOUT_NANOS,
                         response -> onResponse(nodeId, response),
                         () -> onDeclined(nodeId, Reason.UNAVAILABLE)));
-        timer = router.loop.schedule(router.getHedgeDelayNanos(nodeId), this::advance);
+        timer = router.loop.schedule(router.getHedgeDelayNanos(nodeId, callsByNodeId.size()), this::advance);
         return true;
     }
 

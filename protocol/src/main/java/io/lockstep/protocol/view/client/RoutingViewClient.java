@@ -2,6 +2,7 @@ package io.lockstep.protocol.view.client;
 
 import com.google.common.base.Suppliers;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
@@ -43,7 +44,7 @@ public final class RoutingViewClient implements ViewClient {
 
     @Override
     public Cancellable pinCut(long cut) {
-        return pins.add(cut);
+        return pins.add(cut, _ -> true);
     }
 
     private final class RoutedShape implements PreparedRead {
@@ -75,6 +76,15 @@ public final class RoutingViewClient implements ViewClient {
         @Override
         public Cancellable read(ReadRequest request, long timeoutNanos, ReadCallback callback) {
             return sharedReads.read(createQuery(request), timeoutNanos, callback);
+        }
+
+        @Override
+        public Cancellable pinCut(ReadRequest request) {
+            return pins.add(request.cut(), nodeId -> {
+                Dataflow dataflow = router.cluster.metadata().dataflows().get(dataflowId);
+                return dataflow != null
+                        && dataflow.viewNodeIds().get(request.partition()).contains(nodeId);
+            });
         }
 
         private ViewQuery createQuery(ReadRequest request) {
