@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ShardOutageIT {
     private static final int SEED_COUNT = 3;
     private static final List<Integer> ZONE_SIZES = List.of(5, 7, 8);
-    private static final int NODE_COUNT = SEED_COUNT + ZONE_SIZES.stream().reduce(0, Integer::sum);
+    private static final int CLUSTER_SIZE = SEED_COUNT + ZONE_SIZES.stream().reduce(0, Integer::sum);
     private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
 
     private final PortRange sqlPorts = PortRange.reserve();
@@ -163,7 +163,7 @@ class ShardOutageIT {
                         "--zone=zone" + zone,
                         "--memory=768m",
                         "--threads=1",
-                        "--initial-nodes=" + NODE_COUNT,
+                        "--initial-nodes=" + CLUSTER_SIZE,
                         "--sql-port=" + (sqlPorts.firstPort() + nodeId),
                         "--peer-port=" + (peerPorts.firstPort() + nodeId),
                         "--http-port=" + (httpPorts.firstPort() + nodeId),
@@ -183,7 +183,7 @@ class ShardOutageIT {
     private SqlSession connectWhenAllNodesAreUp(int nodeId) throws SQLException, InterruptedException {
         SqlSession session = connectWhenListening(nodeId);
         while (!session.query("SELECT count(*) FROM lockstep.nodes WHERE state = 'up'")
-                .equals("" + NODE_COUNT)) {
+                .equals("" + CLUSTER_SIZE)) {
             Thread.sleep(200);
         }
         return session;
