@@ -120,7 +120,7 @@ public final class Loader {
     private long copyPartition(TableSource table, int partitionIndex) throws SQLException {
         try (Connection connection = url.connect(partitionIndex);
                 Statement statement = connection.createStatement()) {
-            statement.execute("SET lockstep.atomicity = 'per_key'; SET lockstep.wait_timeout = '1min'");
+            statement.execute("SET lockstep.atomicity = 'per_key'");
             CopyIn copy = connection
                     .unwrap(PGConnection.class)
                     .getCopyAPI()

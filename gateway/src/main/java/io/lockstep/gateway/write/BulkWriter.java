@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * time, so the rows of one key are applied in order.
  */
 final class BulkWriter {
-    private static final int MAX_BATCHES_IN_FLIGHT = 24;
+    
     private static final int MAX_QUEUED_BATCHES = 64;
     private static final int MAX_ATTEMPT_COUNT = 100;
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -40,7 +40,8 @@ final class BulkWriter {
     private final @Nullable ParameterBatch[] openBatches;
     private final List<Batch> queue = new ArrayList<>();
     private final BitSet busyShards = new BitSet();
-    private ShardPlan plan;
+    private final BatchWindow window = new BatchWindow();
+private ShardPlan plan;
     private long catalogVersion;
     private long committedRowCount;
     private @Nullable SqlError error;
@@ -114,7 +115,7 @@ final class BulkWriter {
 
     private void sendQueuedBatches() {
         Iterator<Batch> batches = queue.iterator();
-        while (error == null && batches.hasNext() && busyShards.cardinality() < MAX_BATCHES_IN_FLIGHT) {
+        while (error == null && batches.hasNext() && busyShards.cardinality() < window.getSize()) {
             Batch batch = batches.next();
             if (!busyShards.get(batch.shardId)) {
                 batches.remove();
@@ -126,8 +127,10 @@ final class BulkWriter {
 
     private void sendBatch(Batch batch, int attempt) {
         long sentVersion = catalogVersion;
+long sentNanos = session.lane().loop().nowNanos();
         session.lane().shards().executeBatch(plan, parameters, batch.rows, session.createStatementOptions(), result -> {
-            session.token().addResult(result);
+            window.recordLatency(session.lane().loop().nowNanos() - sentNanos);
+session.token().addResult(result);
             SqlError failure = result.error();
             if (failure == null) {
                 committedRowCount += result.statements().getFirst().rowCount();

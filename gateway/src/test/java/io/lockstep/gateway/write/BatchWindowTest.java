@@ -1,0 +1,23 @@
+package io.lockstep.gateway.write;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class BatchWindowTest {
+    private final BatchWindow window = new BatchWindow();
+
+    @Test
+    void followsCapacityOfShards() {
+        assertThat(runAgainstQueue(BatchWindow.TARGET_LATENCY_NANOS / 100)).isEqualTo(BatchWindow.MAX_SIZE);
+        assertThat(runAgainstQueue(BatchWindow.TARGET_LATENCY_NANOS * 5)).isOne();
+        assertThat(runAgainstQueue(BatchWindow.TARGET_LATENCY_NANOS / 8)).isBetween(8, 9);
+    }
+
+    /** Returns the size of the window after a while, if the batches in flight are served one by one. */
+    private int runAgainstQueue(long nanosPerBatch) {
+        for (int reply = 0; reply < 2 * BatchWindow.MAX_SIZE; reply++) {
+            window.recordLatency(window.getSize() * nanosPerBatch);
+        }
+        return window.getSize();
+    }
+}
