@@ -57,7 +57,9 @@ final class PublishedReplicas implements ReadableReplicas {
     void installOfferedBlocks(MemoryBudget memory) {
         for (Collection<LoadedBlock> blocks = offeredBlocks.poll(); blocks != null; blocks = offeredBlocks.poll()) {
             if (!memory.isExhausted()) {
-                blocks.forEach(LoadedBlock::install);
+                blocks.stream()
+                        .filter(block -> !block.source().table().isWriterOffLoop())
+                        .forEach(LoadedBlock::install);
             }
         }
     }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * time, so the rows of one key are applied in order.
  */
 final class BulkWriter {
-    
+
     private static final int MAX_QUEUED_BATCHES = 64;
     private static final int MAX_ATTEMPT_COUNT = 100;
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
@@ -41,7 +41,7 @@ final class BulkWriter {
     private final List<Batch> queue = new ArrayList<>();
     private final BitSet busyShards = new BitSet();
     private final BatchWindow window = new BatchWindow();
-private ShardPlan plan;
+    private ShardPlan plan;
     private long catalogVersion;
     private long committedRowCount;
     private @Nullable SqlError error;
@@ -127,10 +127,10 @@ private ShardPlan plan;
 
     private void sendBatch(Batch batch, int attempt) {
         long sentVersion = catalogVersion;
-long sentNanos = session.lane().loop().nowNanos();
+        long sentNanos = session.lane().loop().nowNanos();
         session.lane().shards().executeBatch(plan, parameters, batch.rows, session.createStatementOptions(), result -> {
             window.recordLatency(session.lane().loop().nowNanos() - sentNanos);
-session.token().addResult(result);
+            session.token().addResult(result);
             SqlError failure = result.error();
             if (failure == null) {
                 committedRowCount += result.statements().getFirst().rowCount();

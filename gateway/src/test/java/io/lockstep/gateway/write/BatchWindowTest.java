@@ -1,7 +1,8 @@
 package io.lockstep.gateway.write;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class BatchWindowTest {
     private final BatchWindow window = new BatchWindow();

@@ -19,7 +19,9 @@ public final class CLibrary {
 
     private CLibrary() {}
 
-static boolean hasFunction(String name) { return Linker.nativeLinker().defaultLookup().find(name).isPresent(); }
+    static boolean hasFunction(String name) {
+        return Linker.nativeLinker().defaultLookup().find(name).isPresent();
+    }
 
     /** Returns the result of the function {@code name}. Cast it if the function returns an {@code int}. */
     public static long callFunction(String name, long... arguments) {

@@ -1,12 +1,11 @@
 package io.lockstep.runtime.system;
 
-import java.nio.file.Path;
-
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 
 /** Reads a file only where the page cache has it, with Linux's preadv2(2). On other systems every read fails. Thread-safe. */
 final class CachedFileReader {
@@ -54,7 +53,8 @@ final class CachedFileReader {
     private synchronized int openDescriptor() {
         if (descriptor == NOT_OPENED) {
             try (Arena arena = Arena.ofConfined()) {
-                descriptor = (int) CLibrary.callFunction("open", arena.allocateFrom(path.toString()).address(), O_RDONLY);
+                descriptor = (int) CLibrary.callFunction(
+                        "open", arena.allocateFrom(path.toString()).address(), O_RDONLY);
             }
         }
         return descriptor;

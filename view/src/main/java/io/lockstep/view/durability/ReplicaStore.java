@@ -64,6 +64,11 @@ public final class ReplicaStore implements BlockSource {
         }
     }
 
+    @Override
+    public byte @Nullable [] readCachedBlock(long diskId) {
+        return blocks.findCachedBlock(diskId);
+    }
+
     /** Reads blocks, and omits those that are absent. */
     public List<LoadedBlock> loadBlocks(List<DiskBlock> requested) {
         List<LoadedBlock> loaded = new ArrayList<>(requested.size());

@@ -7,7 +7,7 @@ import java.lang.ref.Reference;
 import java.util.Arrays;
 
 /**
- * Allocates variable-size blocks in native memory. One thread allocates and frees; any thread may read a block until it
+ * Allocates variable-size blocks in native memory. Thread-safe. Any thread may read a block until it
  * is freed or the arena becomes unreachable.
  *
  * <p>A block is named by a positive <em>handle</em>: its address, a multiple of eight, in the low 48 bits and its
@@ -97,7 +97,7 @@ public final class Arena {
     }
 
     /** Returns the handle of a new block with undefined content. */
-    public long allocate(int length) {
+    public synchronized long allocate(int length) {
         int size = getRegionSize(length);
         int bin = RegionAllocator.getBin(size);
         long region;
@@ -115,7 +115,7 @@ public final class Arena {
     }
 
     /** Frees a block that no reader can reach. */
-    public void free(long handle) {
+    public synchronized void free(long handle) {
         int size = getRegionSize(getLength(handle));
         int bin = RegionAllocator.getBin(size);
         long region = getAddress(handle) - HEADER_BYTES;

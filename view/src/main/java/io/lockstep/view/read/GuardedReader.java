@@ -5,7 +5,6 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockAccess;
-import io.lockstep.view.table.BlockSource;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import java.util.Collection;
@@ -17,10 +16,9 @@ final class GuardedReader implements AutoCloseable {
     private final BlockAccess access;
     private final PageScanner scanner;
 
-    /** Without a {@code blockSource} the reader never blocks. */
-    GuardedReader(EpochReclaimer reclaimer, @Nullable BlockSource blockSource) {
+    GuardedReader(EpochReclaimer reclaimer, boolean mayBlock) {
         guard = reclaimer.openGuard();
-        access = new BlockAccess(reclaimer.getArena(), blockSource);
+        access = new BlockAccess(reclaimer.getArena(), mayBlock);
         scanner = new PageScanner(access);
     }
 
@@ -31,7 +29,7 @@ final class GuardedReader implements AutoCloseable {
     @Nullable
     Page read(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         int initialSize = output.size();
-        access.reset();
+        access.reset(tables.getBlockSource());
         guard.enter();
         try {
             if (isValid(tables, cut)) {

@@ -13,7 +13,6 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlException;
 import io.lockstep.storage.ByteKey;
-import io.micrometer.core.instrument.Counter;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -36,7 +35,7 @@ final class ReadServer {
 
     private final EventLoop loop;
     private final ReadService service;
-    private final Counter diskReadCounter;
+
     private final GuardedReader reader;
     private final ByteWriter output = new ByteWriter();
     private final LinkedHashMap<ByteKey, ShapeReader> shapes = new LinkedHashMap<>();
@@ -46,11 +45,11 @@ final class ReadServer {
     private boolean isPollScheduled;
     private int diskReadCount;
 
-    ReadServer(EventLoop loop, ReadService service, Counter diskReadCounter) {
+    ReadServer(EventLoop loop, ReadService service) {
         this.loop = loop;
         this.service = service;
-        this.diskReadCounter = diskReadCounter;
-        reader = new GuardedReader(service.reclaimer, null);
+
+        reader = new GuardedReader(service.reclaimer, false);
     }
 
     ShapeReader prepare(ReadShape shape) {
@@ -99,7 +98,7 @@ final class ReadServer {
             enqueue(diskWaiters, pending);
         } else {
             diskReadCount++;
-            diskReadCounter.increment();
+
             loop.runBlocking(
                     () -> readFromDisk(readable, pending.read().request()),
                     result -> finishDiskRead(pending, result),
@@ -112,16 +111,10 @@ final class ReadServer {
 
     /** Repeats the whole read on a blocking thread, so that it completes however small the cache is. */
     private Optional<Message> readFromDisk(ShapeReader.ReadableCut readable, ReadRequest request) {
-        try (var diskReader =
-                new GuardedReader(service.reclaimer, readable.tables().getBlockSource())) {
+        try (var diskReader = new GuardedReader(service.reclaimer, true)) {
             ByteWriter rows = new ByteWriter(4096);
-            Message response = createResponse(
-                    () -> diskReader.read(readable.program(), readable.tables(), request, readable.cut(), rows), rows);
-            boolean isScan = response instanceof ViewMessage.Rows(Page page) && page.next() != null;
-            if (!isScan) {
-                service.replicas.offerBlocks(diskReader.getLoadedBlocks());
-            }
-            return Optional.ofNullable(response);
+            return Optional.ofNullable(
+                    createResponse(() -> service.readPage(diskReader, readable, request, rows), rows));
         }
     }
 

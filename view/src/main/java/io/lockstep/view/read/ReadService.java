@@ -3,28 +3,34 @@ package io.lockstep.view.read;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.view.LocalViews;
+import io.lockstep.protocol.view.Page;
+import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.view.memory.EpochReclaimer;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Serves reads of this node's replicas on every event loop, for local callers and for other nodes. */
 public final class ReadService implements LocalViews {
     final ClusterView cluster;
     final ReadableReplicas replicas;
     final EpochReclaimer reclaimer;
+    private final Counter diskReadCounter;
     private final List<ReadServer> servers = new ArrayList<>();
 
     public ReadService(NodeRuntime runtime, ClusterView cluster, ReadableReplicas replicas, EpochReclaimer reclaimer) {
         this.cluster = cluster;
         this.replicas = replicas;
         this.reclaimer = reclaimer;
+        diskReadCounter = runtime.metrics().counter("lockstep.view.disk.reads");
         for (int index = 0; index < runtime.loopCount(); index++) {
-            servers.add(
-                    new ReadServer(runtime.loop(index), this, runtime.metrics().counter("lockstep.view.disk.reads")));
+            servers.add(new ReadServer(runtime.loop(index), this));
         }
         for (int lane = 0; lane < NodeRuntime.LANE_COUNT; lane++) {
             ReadServer server = getServer(lane);
@@ -45,6 +51,19 @@ public final class ReadService implements LocalViews {
     /** Wakes the reads that wait for a cut. Thread-safe. */
     public void onCutPublished() {
         servers.forEach(ReadServer::wakeWaiters);
+    }
+
+    /** Calls {@link GuardedReader#read}, and offers the evicted blocks that it loaded to the cache, unless it is part of a scan. */
+    @Nullable
+    Page readPage(GuardedReader reader, ShapeReader.ReadableCut readable, ReadRequest request, ByteWriter output) {
+        Page page = reader.read(readable.program(), readable.tables(), request, readable.cut(), output);
+        if (page != null && !reader.getLoadedBlocks().isEmpty()) {
+            diskReadCounter.increment();
+            if (page.next() == null) {
+                replicas.offerBlocks(reader.getLoadedBlocks());
+            }
+        }
+        return page;
     }
 
     private ReadServer getServer(int lane) {

@@ -52,7 +52,7 @@ final class ShapeReader implements LocalViews.LocalRead {
     @Nullable
     Page tryRead(ReadableCut readable, ReadRequest request, ByteWriter output) {
         try {
-            return reader.read(readable.program(), readable.tables(), request, readable.cut(), output);
+            return service.readPage(reader, readable, request, output);
         } catch (SqlException rowError) {
             throw rowError;
         } catch (RuntimeException failure) {

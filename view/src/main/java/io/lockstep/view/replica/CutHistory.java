@@ -66,11 +66,14 @@ public final class CutHistory {
         return () -> {
             readableCuts.add(Math.min(tables.getPublishedCut(), recentCuts[0]));
             long horizon = readableCuts.size() > HISTORY_TICKS ? readableCuts.remove() : 0;
-            if (tables.getAvailability() == IndexTables.Availability.CATCHING_UP) {
-                horizon = Math.min(tables.getPublishedCut(), recentCuts[HISTORY_TICKS]);
-            }
+
             tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts));
         };
+    }
+
+    /** Lets {@code tables}, which have served no read yet, keep no history on their way to {@code cut}, unless it is recent or pinned. */
+    void skipUnreadCuts(IndexTables tables, long cut) {
+        tables.setRetention(tables.getRetention().advanceTo(Math.min(cut, recentCuts[HISTORY_TICKS]), pinnedCuts));
     }
 
     private void collectPinnedCuts() {

@@ -47,6 +47,14 @@ public final class MemoryBudget {
         return Math.clamp(budgetBytes / 32, 16 << 10, 32 << 20);
     }
 
+    /**
+     * Returns how many bytes of frames a replica may apply off the event loop, or 0 if the memory is nearly full. Until
+     * that batch ends, its replica evicts nothing and keeps the replaced blocks, some thirty times the size of the frames.
+     */
+    long getMaxBatchBytes() {
+        return canPreload() ? Math.min(budgetBytes / 384, 4 << 20) : 0;
+    }
+
     boolean canPreload() {
         return !exceeds(PRELOAD_THRESHOLD);
     }
@@ -85,7 +93,9 @@ public final class MemoryBudget {
         for (int round = 0; round < maxRounds && needsEviction(writers); round++) {
             evictRound(writers);
         }
-        return !isExhausted() || !(needsCheckpoint || writers.stream().anyMatch(ReplicaWriter::isWriting));
+        return !isExhausted()
+                || !(needsCheckpoint
+                        || writers.stream().anyMatch(writer -> writer.isWriting() || writer.isApplyingBatch()));
     }
 
     /** Replaced blocks that only a running checkpoint still holds may use the memory above the threshold. */
@@ -98,6 +108,9 @@ public final class MemoryBudget {
     /** Moves the CLOCK hands of all tables together, which approximates one clock over all blocks. */
     private void evictRound(List<ReplicaWriter> writers) {
         for (ReplicaWriter writer : writers) {
+            if (writer.isApplyingBatch()) {
+                continue;
+            }
             for (VersionedTable table : writer.getTables().listTables()) {
                 table.getBlocks()
                         .evict((table instanceof LookupTable && !isExhausted() ? BUCKET_CLOCK_SPEED : 1)

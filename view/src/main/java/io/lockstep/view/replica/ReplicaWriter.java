@@ -1,38 +1,35 @@
 package io.lockstep.view.replica;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.stream.StreamSubscriber;
-import io.lockstep.protocol.stream.Subscription;
 import io.lockstep.view.durability.Checkpoint;
 import io.lockstep.view.durability.Checkpointer;
 import io.lockstep.view.durability.FrameLog;
 import io.lockstep.view.durability.ReplicaStore;
-import io.lockstep.view.table.BlockTable;
-import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.IndexTables.Availability;
-import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
 import io.lockstep.view.table.VersionedTable;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a replica from one checkpoint: it replays the frame log, then follows the stream, and publishes each complete cut. */
+/**
+ * Runs a replica from one checkpoint: it replays the frame log, then follows the stream, and publishes each complete cut.
+ * It applies a few frames on the event loop, and a backlog on another thread, so that replicas catch up in parallel and
+ * in large, sorted batches. See journal/bulk-load.md.
+ */
 public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** One step applies about this much, so that other work on the event loop waits about a millisecond. */
     private static final int SLICE_BYTES = 48 << 10;
 
+    /** A smaller backlog is not worth two thread switches. */
+    private static final int MIN_BATCH_BYTES = 2 * SLICE_BYTES;
+
     private static final int VACUUM_SLICE_BLOCKS = 128;
-    private static final int PRELOAD_SLICE_BLOCKS = 1024;
 
     /** Receives the reasons for which the writer cannot continue. */
     interface Owner {
@@ -45,15 +42,12 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final DataflowDefinition definition;
     private final StreamId streamId;
     private final Owner owner;
-    private final ReplicaStore store;
-    private final FrameLog log;
     private final IndexTables tables;
-
+    private final ReplicaTasks tasks;
+    private final FrameInput input;
+    private final BlockLoader loader;
     private final Runnable retentionTask;
     private final Checkpointer checkpointer;
-    private final ArrayDeque<Frame> replayedFrames = new ArrayDeque<>();
-    private final BlockSweep preloadSweep = new BlockSweep(0);
-    private @Nullable Subscription subscription;
     /** The replica answers no read until it has reached this cut. */
     private long catchUpCut = Long.MAX_VALUE;
 
@@ -61,10 +55,9 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private StreamPosition nextPosition;
 
     private boolean hasPendingChanges;
-    private boolean isReading;
-    private boolean isPreloading;
     private boolean isVacuumDue;
     private int ticksWithoutProgress;
+    private int ticksWithoutRetention;
 
     ReplicaWriter(
             ReplicaContext context,
@@ -79,9 +72,11 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         this.tables = tables;
         this.owner = owner;
         streamId = StreamId.ofViewPartition(key.dataflowId(), key.partition(), definition.projectorPartitions());
-        this.store = store;
-        log = store.createLog();
         nextPosition = checkpoint.position();
+        FrameLog log = store.createLog();
+        tasks = new ReplicaTasks(context, tables, owner::onCorruption);
+        input = new FrameInput(log, nextPosition, tasks);
+        loader = new BlockLoader(store, tables, tasks);
         retentionTask = context.history().createRetentionTask(tables);
         checkpointer = new Checkpointer(
                 context.loop(),
@@ -98,9 +93,14 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         return tables;
     }
 
+    /** Returns whether another thread is modifying the tables, whose counters are then only approximate. */
+    public boolean isApplyingBatch() {
+        return tasks.areTablesOffLoop();
+    }
+
     /** Follows each {@link CutHistory#onTick}. */
     public void onTick() {
-        retentionTask.run();
+        ticksWithoutRetention++;
         ticksWithoutProgress++;
         isVacuumDue = true;
     }
@@ -109,8 +109,12 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         return checkpointer;
     }
 
+    ReplicaTasks getTasks() {
+        return tasks;
+    }
+
     boolean isFollowingStream() {
-        return subscription != null;
+        return input.isFollowingStream();
     }
 
     boolean isWriting() {
@@ -124,15 +128,10 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     /** Does a bounded amount of work, and returns whether more is ready. */
     boolean step(boolean acceptsFrames) {
-        boolean hasMore = false;
-        if (!isReading) {
-            hasMore = acceptsFrames && !hasPendingChanges && addFrames();
-            applyAndPublish();
-            hasMore |= isVacuumDue && vacuumSlice();
-            startReading();
-        }
+        long maxBatchBytes = context.memory().getMaxBatchBytes();
+        input.readAhead(Math.max(maxBatchBytes, MIN_BATCH_BYTES));
+        boolean hasMore = !isApplyingBatch() && stepTables(acceptsFrames, maxBatchBytes);
         updateAvailability();
-        preloadBlocks();
         return hasMore;
     }
 
@@ -140,14 +139,12 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     void close() {
         tables.setAvailability(Availability.CLOSED);
         checkpointer.close();
-        if (subscription != null) {
-            subscription.close();
-        }
+        input.close();
     }
 
-    /** Frees the memory of a closed writer, or returns false while it still uses the disk. */
+    /** Frees the memory of a closed writer, or returns false while other threads still work for it. */
     boolean tryRelease() {
-        if (isReading || checkpointer.isUsingDisk()) {
+        if (!tasks.isIdle() || checkpointer.isUsingDisk()) {
             return false;
         }
         tables.listTables().forEach(VersionedTable::close);
@@ -164,49 +161,92 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         owner.onPositionNotRetained();
     }
 
-    /** Queues one slice of frames, and returns whether more may be available. */
-    private boolean addFrames() {
-        for (int sliceBytes = 0; sliceBytes < SLICE_BYTES; ) {
-            Frame frame =
-                    checkpointer.isFull() ? null : subscription == null ? replayedFrames.poll() : subscription.poll();
-            if (frame == null) {
-                return false;
-            }
-            checkState(
-                    frame.continuesFrom(nextPosition),
-                    "frame (%s, %s) does not continue from %s",
-                    frame.cut(),
-                    frame.part(),
-                    nextPosition);
-            nextPosition = frame.nextPosition();
-            tables.addFrame(frame);
-            checkpointer.addFrame(frame);
-            sliceBytes += frame.sizeBytes();
+    private boolean stepTables(boolean acceptsFrames, long maxBatchBytes) {
+        for (; ticksWithoutRetention > 0; ticksWithoutRetention--) {
+            retentionTask.run();
         }
-        return true;
+        if (context.memory().canPreload()) {
+            loader.preloadSlice();
+        }
+        if (loader.isLoading()) {
+            return false;
+        }
+        boolean acceptsInput = acceptsFrames && !hasPendingChanges && !checkpointer.isFull();
+        if (acceptsInput && input.needsStream()) {
+            subscribe();
+        }
+        boolean hasBacklog =
+                input.awaitsEndOfCut() || input.getQueuedBytes() >= Math.min(MIN_BATCH_BYTES, maxBatchBytes);
+        if (!acceptsInput || !hasBacklog || maxBatchBytes == 0) {
+            return applySlice(acceptsInput ? takeFrames(SLICE_BYTES) : List.of());
+        }
+        if (input.awaitsEndOfCut() && input.getQueuedBytes() < maxBatchBytes) {
+            return applySlice(List.of());
+        }
+        List<Frame> frames = takeFrames(maxBatchBytes);
+        hasPendingChanges = true;
+        tasks.modifyTablesOffLoop(() -> applyBatch(frames), () -> {
+            applyAndPublish();
+            updateAvailability();
+        });
+        return false;
     }
 
-    private boolean vacuumSlice() {
+    private List<Frame> takeFrames(long maxBytes) {
+        List<Frame> frames = input.takeFrames(maxBytes);
+        for (Frame frame : frames) {
+            checkpointer.addFrame(frame);
+            nextPosition = frame.nextPosition();
+        }
+        if (tables.getAvailability() == Availability.CATCHING_UP) {
+            context.history().skipUnreadCuts(tables, findCompleteCut());
+        }
+        return frames;
+    }
+
+    /** Returns whether more work may be ready. */
+    private boolean applySlice(List<Frame> frames) {
+        frames.forEach(tables::addFrame);
+        applyAndPublish();
+        boolean hasMoreToVacuum = isVacuumDue && vacuumTables(VACUUM_SLICE_BLOCKS);
+        isVacuumDue &= hasMoreToVacuum || !tables.getMissingBlocks().isEmpty();
+        loader.startLoadingMissingBlocks(this::applyAndPublish);
+        return hasMoreToVacuum || (!frames.isEmpty() && input.mayHaveMore());
+    }
+
+    /** Runs off the event loop. */
+    private void applyBatch(List<Frame> frames) {
+        frames.forEach(tables::addFrame);
+        while (!tables.applyPendingChanges()) {
+            loader.loadMissingBlocks();
+        }
+        int sliceCount = 1 + frames.stream().mapToInt(Frame::sizeBytes).sum() / SLICE_BYTES;
+        vacuumTables(sliceCount * VACUUM_SLICE_BLOCKS);
+        loader.loadMissingBlocks();
+    }
+
+    private boolean vacuumTables(int maxBlockCount) {
         boolean hasMore = false;
         for (VersionedTable table : tables.listTables()) {
-            hasMore |= table.vacuum(VACUUM_SLICE_BLOCKS);
+            hasMore |= table.vacuum(maxBlockCount);
         }
-        isVacuumDue = hasMore || !tables.getMissingBlocks().isEmpty();
         return hasMore;
     }
 
     private void applyAndPublish() {
         hasPendingChanges = !tables.applyPendingChanges();
-        long completeCut =
-                context.cluster().metadata().getMergedCuts(definition.id()).roundDown(nextPosition.cut() - 1);
+        long completeCut = findCompleteCut();
         if (!hasPendingChanges
                 && completeCut >= definition.startCut().number()
                 && completeCut > tables.getPublishedCut()) {
             tables.publish(completeCut);
             ticksWithoutProgress = 0;
         }
-
         writeIfDue();
+    }
+
+    private long findCompleteCut() {
+        return context.cluster().metadata().getMergedCuts(definition.id()).roundDown(nextPosition.cut() - 1);
     }
 
     private void writeIfDue() {
@@ -216,38 +256,18 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     private void updateAvailability() {
-        if (tables.getPublishedCut() >= catchUpCut) {
+        if (tables.getPublishedCut()
+                >= Math.max(catchUpCut, tables.getRetention().horizon())) {
             boolean isLagging = context.history().isLagging(tables.getPublishedCut(), ticksWithoutProgress)
                     || !context.cluster().isConnected();
             tables.setAvailability(isLagging ? Availability.LAGGING : Availability.CURRENT);
         }
     }
 
-    private void startReading() {
-        if (!tables.getMissingBlocks().isEmpty()) {
-            List<DiskBlock> blocks = List.copyOf(tables.getMissingBlocks());
-            tables.getMissingBlocks().clear();
-            isReading = true;
-            runRead(() -> store.loadBlocks(blocks), () -> isReading = false, loaded -> {
-                installBlocks(blocks, loaded);
-                // Applying at once guarantees progress, because nothing is evicted in between.
-                applyAndPublish();
-            });
-        } else if (subscription == null && replayedFrames.isEmpty()) {
-            StreamPosition position = nextPosition;
-            isReading = true;
-            runRead(() -> log.readNext(position), () -> isReading = false, frames -> {
-                if (!replayedFrames.addAll(frames)) {
-                    subscribe(position);
-                }
-            });
-        }
-    }
-
-    private void subscribe(StreamPosition position) {
-        checkpointer.finishReplay(position);
+    private void subscribe() {
+        checkpointer.finishReplay(nextPosition);
         catchUpCut = context.cluster().latestCut().number();
-        subscription = context.subscriber().subscribe(streamId, position, this::listProducerNodeIds, this);
+        input.followStream(context.subscriber().subscribe(streamId, nextPosition, this::listProducerNodeIds, this));
     }
 
     private List<Integer> listProducerNodeIds() {
@@ -255,59 +275,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         return dataflow == null ? List.of() : dataflow.projectorNodeIds().get(streamId.producerPartition());
     }
 
-    /** Fills free memory after a restart, so that reads do not have to load each block. */
-    private void preloadBlocks() {
-        if (!isPreloading
-                && !preloadSweep.isFinished(tables)
-                && context.memory().canPreload()) {
-            List<DiskBlock> blocks = preloadSweep.collect(tables, PRELOAD_SLICE_BLOCKS, BlockTable::findEvicted);
-            isPreloading = true;
-            runRead(
-                    () -> store.loadBlocks(blocks),
-                    () -> isPreloading = false,
-                    loaded -> installBlocks(blocks, loaded));
-        }
-    }
-
-    private static void installBlocks(List<DiskBlock> requested, List<LoadedBlock> loaded) {
-        loaded.forEach(LoadedBlock::install);
-        if (loaded.size() < requested.size()) {
-            for (DiskBlock block : requested) {
-                checkState(
-                        !block.equals(block.table().findEvicted(block.id())),
-                        "stored block %s is missing",
-                        block.diskId());
-            }
-        }
-    }
-
-    private <T> void runRead(Callable<T> read, Runnable onFinished, Consumer<T> onSuccess) {
-        context.loop()
-                .runBlocking(
-                        read,
-                        result -> {
-                            onFinished.run();
-                            runGuarded(() -> onSuccess.accept(result));
-                        },
-                        failure -> {
-                            onFinished.run();
-                            runGuarded(() -> owner.onCorruption(failure));
-                        });
-    }
-
-    private void runGuarded(Runnable task) {
-        context.requestStep().run();
-        if (tables.getAvailability() != Availability.CLOSED) {
-            try {
-                task.run();
-            } catch (RuntimeException failure) {
-                owner.onCorruption(failure);
-            }
-        }
-    }
-
     private void onWriteFinished(@Nullable Exception failure) {
-        runGuarded(() -> {
+        tasks.runGuarded(() -> {
             if (failure != null) {
                 owner.onCorruption(failure);
             }

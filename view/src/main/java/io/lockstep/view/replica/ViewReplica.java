@@ -22,6 +22,7 @@ import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.durability.Checkpointer;
 import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
@@ -161,22 +162,25 @@ public final class ViewReplica implements ReplicaWriter.Owner {
 
     /** Answers {@link ViewMessage.VerifyStorage}. */
     public void verifyStorage(long position, Consumer<Message> responder) {
-        IndexTables tables = requireNonNull(findWriter()).getTables();
-        BlockSweep sweep = new BlockSweep(position);
-        List<LoadedBlock> cachedBlocks = sweep.collect(tables, VERIFY_SLICE_BLOCKS, BlockTable::findClean);
-        long nextPosition = sweep.isFinished(tables) ? 0 : sweep.getPosition();
+        ReplicaWriter running = requireNonNull(findWriter());
+        running.getTasks().runWithTables(() -> verifySlice(running, new BlockSweep(position), responder));
+    }
+
+    private void verifySlice(ReplicaWriter running, BlockSweep sweep, Consumer<Message> responder) {
+        List<LoadedBlock> cachedBlocks = sweep.collect(running.getTables(), VERIFY_SLICE_BLOCKS, BlockTable::findClean);
+        long nextPosition = sweep.isFinished(running.getTables()) ? 0 : sweep.getPosition();
+        // A checkpoint may have replaced a block in the meantime.
+        Consumer<List<DiskBlock>> respond = differing -> responder.accept(
+                new ViewMessage.StorageVerified(differing.stream().noneMatch(DiskBlock::isCurrent), nextPosition));
         context.loop()
                 .runBlocking(
                         () -> cachedBlocks.stream()
                                 .filter(block -> !Arrays.equals(
                                         block.bytes(),
                                         store.readBlock(block.source().diskId())))
+                                .map(LoadedBlock::source)
                                 .toList(),
-                        // A checkpoint may have replaced a block in the meantime.
-                        differing -> responder.accept(new ViewMessage.StorageVerified(
-                                differing.stream()
-                                        .noneMatch(block -> block.source().isCurrent()),
-                                nextPosition)),
+                        differing -> running.getTasks().runWithTables(() -> respond.accept(differing)),
                         cause -> {
                             onCorruption(cause);
                             responder.accept(new ViewMessage.StorageVerified(false, 0));

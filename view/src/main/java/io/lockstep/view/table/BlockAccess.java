@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies blocks into the buffer of one reader, which is inside an epoch guard. A copy costs little beside the cache
- * misses that precede it, and all parsing then uses offsets into one bounds-checked array. On an event loop there is no
- * {@link BlockSource}: an evicted block then appears empty, and the reader discards its result because {@link #hasMissed}.
+ * misses that precede it, and all parsing then uses offsets into one bounds-checked array. A reader on an event loop
+ * takes evicted blocks only from the page cache. Any other appears empty, and the reader discards its result because
+ * {@link #hasMissed}.
  */
 public final class BlockAccess {
     /** So many bytes after the last block are readable, which lets fields be loaded as whole words. */
@@ -20,28 +21,34 @@ public final class BlockAccess {
 
     private static final int INITIAL_BUFFER_BYTES = 8 << 10;
     private static final int MAX_IDLE_BUFFER_BYTES = 1 << 20;
+    private static final int MAX_CACHED_READS = 64;
     private static final byte[] EMPTY_BLOCK = BucketCursor.createEmptyBucket();
 
     private final Arena arena;
-    private final @Nullable BlockSource source;
-    private final Map<Long, LoadedBlock> loadedBlocksByDiskId = new LinkedHashMap<>();
+    private final boolean mayBlock;
+    private Map<Long, LoadedBlock> loadedBlocksByDiskId = new LinkedHashMap<>();
     private ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+    private BlockSource source = _ -> null;
     private boolean hasMissed;
 
     @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
     private int prefetchSink;
 
-    public BlockAccess(Arena arena, @Nullable BlockSource source) {
+    public BlockAccess(Arena arena, boolean mayBlock) {
         this.arena = arena;
-        this.source = source;
+        this.mayBlock = mayBlock;
     }
 
     public boolean hasMissed() {
         return hasMissed;
     }
 
-    /** Prepares for the next read. */
-    public void reset() {
+    /** Prepares for the next read, whose evicted blocks are in {@code blockSource}. */
+    public void reset(BlockSource blockSource) {
+        source = blockSource;
+        if (!loadedBlocksByDiskId.isEmpty()) {
+            loadedBlocksByDiskId = new LinkedHashMap<>();
+        }
         hasMissed = false;
         buffer.reset();
         if (buffer.array().length > MAX_IDLE_BUFFER_BYTES) {
@@ -92,9 +99,11 @@ public final class BlockAccess {
     }
 
     private int appendEvictedBlock(DiskBlock block, int maxBytes) {
-        hasMissed |= source == null;
-        byte[] bytes = source == null ? EMPTY_BLOCK : loadBlock(source, block);
-        if (bytes == null) {
+        byte[] bytes = loadBlock(block);
+        if (bytes == null && !mayBlock) {
+            hasMissed = true;
+            bytes = EMPTY_BLOCK;
+        } else if (bytes == null) {
             long slot = block.table().getSlot(block.id());
             checkState(slot != -block.diskId(), "stored block %s is missing", block.diskId());
             return appendBlock(block.table(), block.id(), slot, maxBytes);
@@ -104,10 +113,16 @@ public final class BlockAccess {
         return bytes.length;
     }
 
-    private byte @Nullable [] loadBlock(BlockSource blockSource, DiskBlock block) {
+    private byte @Nullable [] loadBlock(DiskBlock block) {
         LoadedBlock loaded = loadedBlocksByDiskId.get(block.diskId());
-        byte[] bytes = loaded != null ? loaded.bytes() : blockSource.readBlock(block.diskId());
-        if (loaded == null && bytes != null) {
+        if (loaded != null) {
+            return loaded.bytes();
+        }
+        if (!mayBlock && (hasMissed || loadedBlocksByDiskId.size() == MAX_CACHED_READS)) {
+            return null;
+        }
+        byte[] bytes = mayBlock ? source.readBlock(block.diskId()) : source.readCachedBlock(block.diskId());
+        if (bytes != null) {
             loadedBlocksByDiskId.put(block.diskId(), new LoadedBlock(block, bytes));
         }
         return bytes;

@@ -28,7 +28,7 @@ public final class BlockTable {
      * @param diskIds by block id
      * @param dirtyHandles the blocks to write, under consecutive disk ids from {@code firstDiskId}
      */
-    public record Capture(long[] diskIds, long firstDiskId, long[] dirtyHandles, long[] obsoleteDiskIds) {}
+    public record Capture(long[] diskIds, long firstDiskId, long[] dirtyHandles) {}
 
     private final EpochReclaimer reclaimer;
     private final Arena arena;
@@ -37,7 +37,11 @@ public final class BlockTable {
     private final BitSet dirtyIds = new BitSet();
     private final BitSet capturedIds = new BitSet();
     private final LongArrayList replacedCapturedHandles = new LongArrayList();
-    private final LongArrayList obsoleteDiskIds = new LongArrayList();
+    // While the writer is off the event loop, it fills the first two and the loop fills the third.
+    private final LongArrayList unreportedHandles = new LongArrayList();
+    private final IntArrayList unreportedRemovedIds = new IntArrayList();
+    private final IntArrayList unreportedFreeIds = new IntArrayList();
+
     /** The handle of the slot array. Its own object keeps it off the cache lines that every write changes. */
     private final PaddedLong slots = new PaddedLong();
 
@@ -46,6 +50,7 @@ public final class BlockTable {
     private int idLimit;
     private int clockHand;
     private boolean isCheckpointRunning;
+    private boolean isWriterOffLoop;
     private double pendingClockSteps;
     private long residentBytes;
     private long dirtyBytes;
@@ -78,6 +83,24 @@ public final class BlockTable {
     /** Returns the memory of the slots and the directory, which cannot be evicted. */
     public long getIndexBytes() {
         return indexBytes;
+    }
+
+    public boolean isWriterOffLoop() {
+        return isWriterOffLoop;
+    }
+
+    /**
+     * Hands the table to another thread, or takes it back. The reclaimer stays on the event loop, so what the two have
+     * to tell each other waits until then.
+     */
+    public void setWriterOffLoop(boolean value) {
+        isWriterOffLoop = value;
+        unreportedHandles.forEach(reclaimer::retire);
+        unreportedHandles.clear();
+        unreportedRemovedIds.forEach(this::freeIdAfterReaders);
+        unreportedRemovedIds.clear();
+        freeIds.addAll(unreportedFreeIds);
+        unreportedFreeIds.clear();
     }
 
     public int getIdLimit() {
@@ -161,8 +184,12 @@ public final class BlockTable {
         retire(id, getHandle(id));
         dirtyIds.clear(id);
         removedIds.set(id);
-        setDiskId(id, 0);
-        reclaimer.runAfterReaders(() -> freeIds.push(id));
+        diskIds[id] = 0;
+        if (isWriterOffLoop) {
+            unreportedRemovedIds.add(id);
+        } else {
+            freeIdAfterReaders(id);
+        }
     }
 
     /** Makes a block resident, unless it has been loaded or changed since it was read from {@code diskId}. */
@@ -193,13 +220,10 @@ public final class BlockTable {
     public Capture captureCheckpoint(long firstDiskId) {
         LongArrayList handles = new LongArrayList(dirtyIds.cardinality());
         for (int id = dirtyIds.nextSetBit(0); id >= 0; id = dirtyIds.nextSetBit(id + 1)) {
-            setDiskId(id, firstDiskId + handles.size());
+            diskIds[id] = firstDiskId + handles.size();
             handles.add(getHandle(id));
         }
-        var capture = new Capture(
-                Arrays.copyOf(diskIds, idLimit), firstDiskId, handles.toLongArray(), obsoleteDiskIds.toLongArray());
-        obsoleteDiskIds.clear();
-        obsoleteDiskIds.trim();
+        var capture = new Capture(Arrays.copyOf(diskIds, idLimit), firstDiskId, handles.toLongArray());
         isCheckpointRunning = true;
         capturedIds.or(dirtyIds);
         dirtyIds.clear();
@@ -265,13 +289,6 @@ public final class BlockTable {
         return peekSlot(id) > 0 && diskIds[id] != 0 && !dirtyIds.get(id) && !capturedIds.get(id);
     }
 
-    private void setDiskId(int id, long diskId) {
-        if (diskIds[id] != 0) {
-            obsoleteDiskIds.add(diskIds[id]);
-        }
-        diskIds[id] = diskId;
-    }
-
     private void retire(int id, long handle) {
         int length = Arena.getLength(handle);
         residentBytes -= length;
@@ -289,9 +306,15 @@ public final class BlockTable {
         if (isCaptured) {
             replacedCapturedHandles.add(handle);
             replacedCapturedBytes += Arena.getLength(handle);
+        } else if (isWriterOffLoop) {
+            unreportedHandles.add(handle);
         } else {
             reclaimer.retire(handle);
         }
+    }
+
+    private void freeIdAfterReaders(int id) {
+        reclaimer.runAfterReaders(() -> (isWriterOffLoop ? unreportedFreeIds : freeIds).push(id));
     }
 
     private int allocateId() {

@@ -32,7 +32,7 @@ class ConcurrentLookupTest {
                 Future<?> writer = executor.submit(() -> LongStream.rangeClosed(1, KEY_COUNT)
                         .forEach(cut -> replica.applyChange(
                                 cut, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(cut), ROW, 1)));
-                var access = new BlockAccess(replica.arena, null);
+                var access = new BlockAccess(replica.arena, false);
                 do {
                     assertThat(countMissingKeys(replica.tables, access)).isZero();
                 } while (!writer.isDone());
@@ -47,7 +47,7 @@ class ConcurrentLookupTest {
         long cut = tables.getPublishedCut();
         int missingCount = 0;
         for (long key = 1; key <= cut; key++) {
-            access.reset();
+            access.reset(_ -> null);
             lookups.reset(1, NO_ROW);
             int keyIndex = lookups.addPackedKey(KeyCodec.packLong(key));
             lookups.loadSlots(table);

@@ -53,11 +53,24 @@ class ConcurrentReadTest {
 
     private void writeCut(List<Frame> frames) {
         long cut = frames.getFirst().cut();
-        replica.applyCut(frames);
+        if (cut % 4 == 0) {
+            replica.applyCutOffLoop(frames, this::overwriteFreeMemory);
+        } else {
+            replica.applyCut(frames);
+        }
         replica.advanceRetention(cut - cut % 3);
         if (cut % 7 == 0) {
             replica.checkpointAndEvict();
         }
+    }
+
+    /** Stands for the other replicas, which share the arena and the reclaimer. */
+    private void overwriteFreeMemory() {
+        byte[] zeros = new byte[2048];
+        for (int length = 0; length < zeros.length; length += 32) {
+            replica.reclaimer.retire(replica.arena.allocate(zeros, 0, length));
+        }
+        replica.reclaimer.reclaim();
     }
 
     private void checkReads(Random random) {

@@ -18,8 +18,11 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.VersionedTable;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,13 +47,29 @@ final class TestTables {
 
     void applyCut(List<Frame> frames) {
         for (Frame frame : frames) {
-            tables.addFrame(frame);
-            while (!tables.applyPendingChanges()) {
-                loadMissingBlocks();
-            }
+            applyFrames(List.of(frame));
             reclaimer.reclaim();
         }
         tables.publish(frames.getLast().cut());
+    }
+
+    /** Applies a cut on another thread, while this one repeats {@code concurrentWork} as an event loop would. */
+    void applyCutOffLoop(List<Frame> frames, Runnable concurrentWork) {
+        tables.listTables().forEach(table -> table.getBlocks().setWriterOffLoop(true));
+        CompletableFuture<Void> batch = CompletableFuture.runAsync(() -> applyFrames(frames));
+        while (!batch.isDone()) {
+            concurrentWork.run();
+        }
+        batch.join();
+        tables.listTables().forEach(table -> table.getBlocks().setWriterOffLoop(false));
+        tables.publish(frames.getLast().cut());
+    }
+
+    private void applyFrames(List<Frame> frames) {
+        frames.forEach(tables::addFrame);
+        while (!tables.applyPendingChanges()) {
+            loadMissingBlocks();
+        }
     }
 
     void applyChange(long cut, int channel, byte[] key, byte[] value, long weight) {
@@ -70,21 +89,23 @@ final class TestTables {
 
     /** Stores the dirty blocks, then evicts those that were not accessed since the previous call. */
     void checkpointAndEvict() {
+        Set<Long> usedDiskIds = new HashSet<>();
         for (VersionedTable table : tables.listTables()) {
             BlockTable.Capture capture = table.getBlocks().captureCheckpoint(nextDiskId);
             Arrays.stream(capture.dirtyHandles())
                     .forEach(address -> storedBlocks.put(nextDiskId++, arena.copyBlock(address)));
-            Arrays.stream(capture.obsoleteDiskIds()).forEach(storedBlocks::remove);
+            Arrays.stream(capture.diskIds()).forEach(usedDiskIds::add);
             table.getBlocks().finishCheckpoint();
             table.getBlocks().evict(1);
         }
+        storedBlocks.keySet().retainAll(usedDiskIds);
     }
 
     /** Returns the whole result, following continuations, or null if the cut is not retained. */
     byte @Nullable [] read(ReadShape shape, ReadRequest request) {
         ByteWriter output = new ByteWriter();
         ReadProgram program = new ReadProgram(tables.getLayout(), shape);
-        try (var reader = new GuardedReader(reclaimer, tables.getBlockSource())) {
+        try (var reader = new GuardedReader(reclaimer, true)) {
             for (ReadRequest next = request; next != null; ) {
                 Page page = reader.read(program, tables, next, next.cut(), output);
                 if (page == null) {

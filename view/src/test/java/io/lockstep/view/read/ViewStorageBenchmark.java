@@ -42,7 +42,7 @@ final class ViewStorageBenchmark {
     private record PageType(String name, IndexTables tables, ReadProgram program, LongSupplier keys, int countPerCut) {}
 
     private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(32 << 20));
-    private final GuardedReader reader = new GuardedReader(reclaimer, null);
+    private final GuardedReader reader = new GuardedReader(reclaimer, false);
     private final ByteWriter output = new ByteWriter();
     private final Map<String, Double> roundMicros = new LinkedHashMap<>();
     private final MarketplaceViews views;

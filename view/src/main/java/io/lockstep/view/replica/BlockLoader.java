@@ -1,0 +1,106 @@
+package io.lockstep.view.replica;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.view.durability.ReplicaStore;
+import io.lockstep.view.table.BlockTable;
+import io.lockstep.view.table.DiskBlock;
+import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.LoadedBlock;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Brings evicted blocks of one replica back into memory: those that its writer needs, and after a restart all that fit. */
+final class BlockLoader {
+    private static final int PRELOAD_SLICE_BLOCKS = 1024;
+    /** Reading this many blocks from the page cache keeps the event loop for about a millisecond. */
+    private static final int MAX_CACHED_READS = 512;
+
+    private final ReplicaStore store;
+    private final IndexTables tables;
+    private final ReplicaTasks tasks;
+    private final BlockSweep preloadSweep = new BlockSweep(0);
+    private boolean isLoading;
+    private boolean isPreloading;
+
+    BlockLoader(ReplicaStore store, IndexTables tables, ReplicaTasks tasks) {
+        this.store = store;
+        this.tables = tables;
+        this.tasks = tasks;
+    }
+
+    /** Returns whether the writer waits for missing blocks. */
+    boolean isLoading() {
+        return isLoading;
+    }
+
+    /**
+     * Loads the blocks that the tables miss, if any. Nothing is evicted before {@code onLoaded} has run, which
+     * guarantees progress.
+     */
+    void startLoadingMissingBlocks(Runnable onLoaded) {
+        if (tables.getMissingBlocks().isEmpty()) {
+            return;
+        }
+        List<DiskBlock> blocks = takeMissingBlocks();
+        if (blocks.size() <= MAX_CACHED_READS) {
+            blocks.removeIf(this::tryInstallCached);
+        }
+        if (blocks.isEmpty()) {
+            tasks.runGuarded(onLoaded);
+            return;
+        }
+        isLoading = true;
+        tasks.runBlocking(() -> store.loadBlocks(blocks), loaded -> {
+            isLoading = false;
+            installBlocks(blocks, loaded);
+            onLoaded.run();
+        });
+    }
+
+    /** Blocks. The caller is the writer of the tables. */
+    void loadMissingBlocks() {
+        List<DiskBlock> blocks = takeMissingBlocks();
+        installBlocks(blocks, store.loadBlocks(blocks));
+    }
+
+    /** Loads the next slice of all blocks, so that reads after a restart do not have to load each one. */
+    void preloadSlice() {
+        if (!isPreloading && !preloadSweep.isFinished(tables)) {
+            List<DiskBlock> blocks = preloadSweep.collect(tables, PRELOAD_SLICE_BLOCKS, BlockTable::findEvicted);
+            isPreloading = true;
+            tasks.runBlocking(
+                    () -> store.loadBlocks(blocks),
+                    loaded -> tasks.runWithTables(() -> {
+                        isPreloading = false;
+                        installBlocks(blocks, loaded);
+                    }));
+        }
+    }
+
+    private List<DiskBlock> takeMissingBlocks() {
+        List<DiskBlock> blocks = new ArrayList<>(tables.getMissingBlocks());
+        tables.getMissingBlocks().clear();
+        return blocks;
+    }
+
+    private boolean tryInstallCached(DiskBlock block) {
+        byte[] bytes = store.readCachedBlock(block.diskId());
+        if (bytes != null) {
+            new LoadedBlock(block, bytes).install();
+        }
+        return bytes != null;
+    }
+
+    private static void installBlocks(List<DiskBlock> requested, List<LoadedBlock> loaded) {
+        loaded.forEach(LoadedBlock::install);
+        if (loaded.size() < requested.size()) {
+            for (DiskBlock block : requested) {
+                checkState(
+                        !block.equals(block.table().findEvicted(block.id())),
+                        "stored block %s is missing",
+                        block.diskId());
+            }
+        }
+    }
+}
