@@ -158,10 +158,16 @@ final class ViewWriter {
     }
 
     private void publishCommonCut() {
+        long newestCut = 0;
+        for (ReplicaWriter writer : writers) {
+            newestCut = Math.max(newestCut, writer.getTables().getPublishedCut());
+        }
+        long oldestCut =
+                history.findOldestCommonCut(newestCut, cluster.metadata().getDefaultCutIntervalNanos());
         long commonCut = Long.MAX_VALUE;
         for (ReplicaWriter writer : writers) {
             long cut = writer.getTables().getPublishedCut();
-            if (history.isRecent(cut)) {
+            if (cut >= oldestCut) {
                 commonCut = Math.min(commonCut, cut);
             }
         }

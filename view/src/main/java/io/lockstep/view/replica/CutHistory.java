@@ -15,6 +15,7 @@ public final class CutHistory {
     public static final long TICK_NANOS = MILLISECONDS.toNanos(100);
     private static final int HISTORY_TICKS = 10;
     private static final int MAX_STALL_TICKS = 10;
+    private static final int COMMON_CUT_INTERVALS = 20;
     /** Forwarding costs more than reading, so a replica that is merely overloaded keeps its reads for longer. */
     private static final int MAX_LAG_TICKS = 50;
 
@@ -48,9 +49,17 @@ public final class CutHistory {
         }
     }
 
-    /** Returns whether a replica at {@code cut} is close enough to the cluster for the other replicas to read at its cut. */
-    public boolean isRecent(long cut) {
-        return cut >= recentCuts[1];
+    /**
+     * Returns the oldest cut for which the replicas of this node hold back their reads, so that a session which has read
+     * one of them need not wait for another. It is relative to {@code newestLocalCut}, because all of them may lag.
+     */
+    public long findOldestCommonCut(long newestLocalCut, long cutIntervalNanos) {
+        int tickIndex = 0;
+        while (tickIndex < MAX_LAG_TICKS && recentCuts[tickIndex + 1] > newestLocalCut) {
+            tickIndex++;
+        }
+        long toleratedTicks = Math.ceilDiv(COMMON_CUT_INTERVALS * cutIntervalNanos, TICK_NANOS);
+        return recentCuts[(int) Math.min(tickIndex + toleratedTicks, MAX_LAG_TICKS)];
     }
 
     boolean isLagging(long cut, int ticksWithoutProgress) {
