@@ -48,11 +48,15 @@ public final class BufferPool {
     }
 
     void releaseOutput(ByteWriter buffer) {
-        if (spareOutput == null && buffer.array().length <= MAX_POOLED_BUFFER_BYTES) {
+        int capacity = buffer.array().length;
+        ByteWriter surplus = buffer;
+        if (capacity <= MAX_POOLED_BUFFER_BYTES && (spareOutput == null || capacity > spareOutput.array().length)) {
+            surplus = spareOutput;
             buffer.reset();
             spareOutput = buffer;
-        } else {
-            release(buffer);
+        }
+        if (surplus != null) {
+            release(surplus);
         }
     }
 

@@ -20,7 +20,8 @@ public final class DispatchQueue {
     /** About 4,000 statements. A delay behind fewer comes from a pause or from cold code, not from excess load. */
     static final int OVERLOAD_MESSAGE_COUNT = 12_000;
 
-    private static final long SLICE_NANOS = MICROSECONDS.toNanos(150);
+    private static final long MIN_SLICE_NANOS = MICROSECONDS.toNanos(150);
+    private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(1);
 
     /** A connection with input. */
     interface Source {
@@ -33,6 +34,7 @@ public final class DispatchQueue {
     private final EventLoop loop;
     private final Queue<Entry> entries = new ArrayDeque<>();
     private long messageCount;
+    private long scheduledNanos;
     private boolean isScheduled;
 
     public DispatchQueue(EventLoop loop) {
@@ -47,14 +49,17 @@ public final class DispatchQueue {
     private void scheduleSlice() {
         if (!isScheduled && !entries.isEmpty()) {
             isScheduled = true;
+            scheduledNanos = loop.nowNanos();
             loop.executeAtLowPriority(this::runSlice);
         }
     }
 
     private void runSlice() {
         long startNanos = loop.nowNanos();
+        // As long as the work before it, so that a build or a scan does not starve the clients.
+        long sliceNanos = Math.clamp(startNanos - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
         long now = startNanos;
-        for (int remaining = entries.size(); remaining > 0 && now - startNanos < SLICE_NANOS; remaining--) {
+        for (int remaining = entries.size(); remaining > 0 && now - startNanos < sliceNanos; remaining--) {
             Entry entry = entries.remove();
             messageCount += entry.source.dispatchTurn(now - entry.enqueuedNanos > OVERLOAD_DELAY_NANOS
                     && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT);
