@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times each client interface against Lockstep or PostgreSQL, loaded with Nestmarket. Needs psql and pgbench.
+# Times each client interface against Lockstep or PostgreSQL, loaded with Nestmarket. Needs psql, pgbench and Java 25.
 # Usage: time-interfaces.sh URL_FILE CUSTOMER_COUNT SERVER_PID[,SERVER_PID...] [NAME_REGEX]
 # Prints the name, operations per second, and the servers' CPU microseconds per operation.
 set -euo pipefail
@@ -10,6 +10,7 @@ if [[ $url =~ ^([a-z]+://[^:@]+):([^@]+)(@.*)$ ]]; then
   export PGPASSWORD=${BASH_REMATCH[2]}
   url=${BASH_REMATCH[1]}${BASH_REMATCH[3]}
 fi
+export PGSSLMODE=disable
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
@@ -71,6 +72,10 @@ batch=$(for i in {1..100}; do printf 'INSERT INTO timing_events VALUES (:id, :n:
 measure page-prepared run_script 8 prepared "$page"
 measure page-unnamed run_script 8 extended "$page"
 measure page-simple run_script 8 simple "$page"
+if PGSSLMODE=require run_sql -c '' 2>/dev/null; then
+  PGSSLMODE=require measure page-tls run_script 8 prepared "$page"
+  PGSSLMODE=require measure connect-tls run_script 4 simple 'SELECT 1;' --connect
+fi
 measure page-filtered run_script 8 prepared "${page/ORDER/AND quantity > 1 ORDER}"
 measure page-computed run_script 8 prepared "${page/\*/order_id, quantity * price_cents}"
 measure page-read-only-block run_script 8 prepared "BEGIN READ ONLY;\n$page\nCOMMIT;"
@@ -95,6 +100,8 @@ measure table-join run_script 8 prepared \
 measure table-aggregate run_script 8 prepared 'SELECT status, sum(paid_cents) FROM orders WHERE customer_id = :id GROUP BY 1;'
 measure table-join-other-shards run_script 8 prepared \
   'SELECT name, score FROM reviews JOIN products USING (product_id) WHERE customer_id = :id;'
+measure table-in-subquery run_script 8 prepared \
+  'SELECT name FROM products WHERE product_id IN (SELECT product_id FROM reviews WHERE customer_id = :id);'
 measure table-keyset run_script 8 prepared 'SELECT * FROM customers WHERE customer_id > :id ORDER BY 1 LIMIT 20;'
 measure table-max-key run_script 8 prepared 'SELECT max(customer_id) FROM customers;'
 measure small-table-scan run_script 8 prepared "SELECT count(*) FROM sellers WHERE name LIKE '%7';"
@@ -109,6 +116,7 @@ measure insert-32-connections-1-key run_script 32 prepared "${insert/:id/:client
 measure interactive-transaction run_script 32 prepared \
   "BEGIN;\nSELECT * FROM customers WHERE customer_id = :id FOR UPDATE;\n$insert\nCOMMIT;"
 measure batch-of-100 run_script 4 prepared "\\\\startpipeline\n$batch\\\\endpipeline"
+measure jdbc-batch-rows java -cp "$root/cli/target/lib/*" "$root/bench/JdbcBatches.java" "$url"
 measure table-scan-rows repeat_scan "$order_count" 'SELECT count(*) FROM orders WHERE quantity > 1'
 measure table-group-rows repeat_scan "$order_count" 'SELECT seller_id, avg(paid_cents) FROM orders GROUP BY 1'
 measure table-top-rows repeat_scan "$order_count" 'SELECT * FROM orders ORDER BY paid_cents DESC LIMIT 10'

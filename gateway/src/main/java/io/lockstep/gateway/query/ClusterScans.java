@@ -130,7 +130,7 @@ final class ClusterScans implements ScanProvider {
     }
 
     @Override
-    public boolean acceptsJoinKeyFilters() {
+    public boolean acceptsKeyFilters() {
         return true;
     }
 

@@ -1,9 +1,7 @@
 package io.lockstep.sql.executor;
 
-import com.google.common.math.LongMath;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.FilterPushdown;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
@@ -13,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * small, its keys become a filter on the other, whose scans can then read key ranges instead of a whole relation.
  */
 final class AdaptiveJoinOperator implements Operator {
-    /** Lists on several key columns multiply into key ranges. */
-    private static final int MAX_KEY_COMBINATIONS = 10_000;
-
     private final Plan.Join plan;
     private final InputFactory inputs;
     private final BinaryOperator<Operator> joiner;
@@ -83,15 +77,14 @@ final class AdaptiveJoinOperator implements Operator {
             Plan input, List<Expression> keys, PrefetchOperator otherRows, Plan otherInput) {
         int firstKeyColumn = otherInput.types().size();
         List<Expression> conjuncts = new ArrayList<>();
-        long combinationCount = countListCombinations(input);
+
         for (int i = 0; i < keys.size(); i++) {
             SqlType type = keys.get(i).type();
             List<?> values = otherRows.collectValues(firstKeyColumn + i);
             if (keys.get(i) instanceof Expression.Column
                     && type.hasCanonicalValues()
                     && !type.isArray()
-                    && combinationCount * values.size() <= MAX_KEY_COMBINATIONS) {
-                combinationCount *= values.size();
+                    && values.size() <= KeyListLimits.computeMaxLength(input, conjuncts)) {
                 conjuncts.add(new Expression.ArrayComparison(
                         ComparisonOperator.EQUAL,
                         keys.get(i),
@@ -100,22 +93,6 @@ final class AdaptiveJoinOperator implements Operator {
             }
         }
         return inputs.createInput(FilterPushdown.push(input, conjuncts), keys);
-    }
-
-    /** Multiplies the lengths of the IN lists that {@code input} already has. An unknown length counts as the limit. */
-    private static long countListCombinations(Plan input) {
-        List<Long> lengths = new ArrayList<>();
-        Consumer<Expression> collector = node -> {
-            if (node instanceof Expression.ArrayComparison comparison) {
-                lengths.add(
-                        comparison.array() instanceof Expression.ArrayConstructor list
-                                ? (long) list.elements().size()
-                                : MAX_KEY_COMBINATIONS);
-            }
-        };
-        Plans.forEachNode(
-                input, node -> Plans.getExpressions(node).forEach(root -> Expressions.forEachNode(root, collector)));
-        return Math.min(MAX_KEY_COMBINATIONS, lengths.stream().reduce(1L, LongMath::saturatedMultiply));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.lockstep.sql.executor;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads operators one after another, creating each when the previous one ends. */
@@ -16,6 +18,16 @@ final class ConcatOperator implements Operator {
 
     ConcatOperator(InputSupplier inputs) {
         this.inputs = inputs;
+    }
+
+    /** Returns an operator that creates its one input when it is first read. {@code factory} may suspend. */
+    static Operator createLazily(Supplier<Operator> factory) {
+        AtomicBoolean isCreated = new AtomicBoolean();
+        return new ConcatOperator(() -> {
+            Operator input = isCreated.get() ? null : factory.get();
+            isCreated.set(true);
+            return input;
+        });
     }
 
     @Override

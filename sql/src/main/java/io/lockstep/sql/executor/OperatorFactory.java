@@ -7,6 +7,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.AggregateSplit;
+import io.lockstep.sql.plan.FilterPushdown;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanFragment;
@@ -55,7 +56,7 @@ final class OperatorFactory {
             case Plan.Scan scan -> throw new IllegalStateException("scan of " + scan.name() + " has no normal form");
             case Plan.Values node -> createValues(node);
             case Plan.Unnest node -> new UnnestOperator(task, appendColumns(node.input(), List.of(node.array())));
-            case Plan.Filter node -> addFilter(createOperator(node.input()), node.predicate());
+            case Plan.Filter node -> createFilter(node);
             case Plan.Project node -> addProjection(createOperator(node.input(), rowLimit), node.expressions());
             case Plan.Join node -> createJoin(node);
             case Plan.Aggregate node -> createAggregate(node);
@@ -92,6 +93,21 @@ final class OperatorFactory {
                 query.outputs());
     }
 
+    private Operator createFilter(Plan.Filter node) {
+        SubqueryCondition condition = scans.acceptsKeyFilters() ? SubqueryCondition.find(node) : null;
+        if (condition == null) {
+            return addFilter(createOperator(node.input()), node.predicate());
+        }
+        Evaluator subquery = compiler.createEvaluator(condition.subquery());
+        return ConcatOperator.createLazily(() -> {
+            Object result = subquery.evaluate(Rows.EMPTY, task.context());
+            Expression conjunct = condition.bindResult(result);
+            return condition.isSelective(result)
+                    ? createOperator(FilterPushdown.push(condition.remainder(), List.of(conjunct)))
+                    : addFilter(createOperator(condition.remainder()), conjunct);
+        });
+    }
+
     private Operator readSource(RowSource source) {
         closeActions.add(source::close);
         return new SourceOperator(task, source);
@@ -113,7 +129,7 @@ final class OperatorFactory {
                 node.leftKeys().size(),
                 compiler.createEvaluator(node.residual()));
         BinaryOperator<Operator> joiner = (left, right) -> new JoinOperator(task, join, left, right, 0);
-        return scans.acceptsJoinKeyFilters() && AdaptiveJoinOperator.isApplicable(node)
+        return scans.acceptsKeyFilters() && AdaptiveJoinOperator.isApplicable(node)
                 ? new AdaptiveJoinOperator(node, this::appendColumns, joiner)
                 : joiner.apply(
                         appendColumns(node.left(), node.leftKeys()), appendColumns(node.right(), node.rightKeys()));

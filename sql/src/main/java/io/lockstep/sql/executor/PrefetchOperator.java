@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the first rows of its input ahead, to find out whether the input is small. */
 final class PrefetchOperator implements Operator {
-    private static final int MAX_ROWS = 1000;
+
     private static final int MAX_BYTES = 512 << 10;
 
     private final Operator input;
@@ -22,7 +22,7 @@ final class PrefetchOperator implements Operator {
 
     /** Returns whether the whole input fits in the buffer. Call it before {@link #nextRow}. May suspend. */
     boolean prefetchAll() {
-        while (!isInputConsumed && rows.size() <= MAX_ROWS && byteCount <= MAX_BYTES) {
+        while (!isInputConsumed && rows.size() <= KeyListLimits.MAX_LENGTH && byteCount <= MAX_BYTES) {
             Object[] row = input.nextRow();
             if (row == null) {
                 isInputConsumed = true;

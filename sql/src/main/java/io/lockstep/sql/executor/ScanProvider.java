@@ -36,8 +36,8 @@ public interface ScanProvider {
         return null;
     }
 
-    /** Returns whether a join may read its inputs alternately, and reopen one with the other's keys as a filter. */
-    default boolean acceptsJoinKeyFilters() {
+    /** Returns whether to read small join inputs and subqueries first, and filter other scans by their values. */
+    default boolean acceptsKeyFilters() {
         return false;
     }
 }

@@ -5,9 +5,11 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.AccessPath.Bound;
 import io.lockstep.sql.plan.AccessPath.KeyValue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Matches the conjuncts of a filter against the columns of a sort key. */
@@ -55,6 +57,7 @@ final class AccessPathAnalyzer {
                         && !node.isAll()
                         && node.operator() == ComparisonOperator.EQUAL
                         && isColumn(node.left(), key) -> node.array();
+                case Expression.Or node when isList -> collectAlternatives(node, key);
                 case Expression.Column node when !isList && isColumn(node, key) -> Expressions.TRUE;
                 case Expression.Not node when !isList && isColumn(node.operand(), key) -> Expressions.FALSE;
                 default -> null;
@@ -66,6 +69,23 @@ final class AccessPathAnalyzer {
             }
         }
         return false;
+    }
+
+    /** Returns the array of {@code key = a OR key = b}, or null if an operand has another form. */
+    private static @Nullable Expression collectAlternatives(Expression.Or disjunction, SortKey key) {
+        List<Expression> values = new ArrayList<>();
+        for (Queue<Expression> operands = new ArrayDeque<>(disjunction.operands()); !operands.isEmpty(); ) {
+            switch (moveConstantsRight(operands.remove())) {
+                case Expression.Or nested -> operands.addAll(nested.operands());
+                case Expression.Comparison node
+                when node.operator() == ComparisonOperator.EQUAL && isColumn(node.left(), key) ->
+                    values.add(node.right());
+                default -> {
+                    return null;
+                }
+            }
+        }
+        return new Expression.ArrayConstructor(values, values.getFirst().type().arrayType());
     }
 
     /** Narrows the range by {@code conjunct} if possible, and returns whether the range now implies it. */
