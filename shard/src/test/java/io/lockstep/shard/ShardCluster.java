@@ -180,10 +180,14 @@ final class ShardCluster {
 
     /** Scans all shards in pages of a few rows, or throws the error. */
     List<Object[]> scan(Cut cut, int storageId) {
+        return scan(cut, storageId, ShardMessage.ScanRequest.Access.FORWARD);
+    }
+
+    List<Object[]> scan(Cut cut, int storageId, ShardMessage.ScanRequest.Access access) {
         List<Object[]> rows = new ArrayList<>();
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
             for (byte[] key = {}; key != null; ) {
-                ScanPage page = scanPage(cut, shardId, storageId, key);
+                ScanPage page = scanPage(cut, shardId, storageId, key, access);
                 rows.addAll(page.decodeRows());
                 key = page.nextKey();
             }
@@ -191,17 +195,19 @@ final class ShardCluster {
         return rows;
     }
 
-    private ScanPage scanPage(Cut cut, int shardId, int storageId, byte[] fromKey) {
+    private ScanPage scanPage(
+            Cut cut, int shardId, int storageId, byte[] nextKey, ShardMessage.ScanRequest.Access access) {
+        boolean isBackward = access == ShardMessage.ScanRequest.Access.BACKWARD;
         Object outcome = await(callback -> scanner.scan(
                 new ShardMessage.ScanRequest(
                         shardId,
                         cut.term(shardId),
                         cut.index(shardId),
                         storageId,
-                        fromKey,
-                        KeyRange.ALL.end(),
+                        isBackward ? KeyRange.ALL.start() : nextKey,
+                        isBackward && nextKey.length > 0 ? nextKey : KeyRange.ALL.end(),
                         64,
-                        ShardMessage.ScanRequest.Access.FORWARD,
+                        access,
                         null),
                 callback::accept,
                 callback::accept));

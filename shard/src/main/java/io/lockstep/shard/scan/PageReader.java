@@ -16,12 +16,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of a table from a snapshot and the before images that replace its rows. It blocks. */
+/** Reads one page of a table from a snapshot and the row images that replace its rows. It blocks. */
 final class PageReader implements StateSnapshot.ValueVisitor {
     private static final int MAX_PAGE_BYTES = 4 << 20;
 
     private final StateSnapshot snapshot;
-    private final NavigableMap<byte[], Optional<byte[]>> beforeImages;
+    private final NavigableMap<byte[], Optional<byte[]>> images;
     private final ScanRequest request;
     private final boolean isBackward;
     private final int maxBytes;
@@ -33,12 +33,16 @@ final class PageReader implements StateSnapshot.ValueVisitor {
     /** The storage key of the first row that did not fit. */
     private byte @Nullable [] unreadKey;
 
-    PageReader(StateSnapshot snapshot, NavigableMap<byte[], Optional<byte[]>> beforeImages, ScanRequest request) {
+    PageReader(StateSnapshot snapshot, NavigableMap<byte[], Optional<byte[]>> images, ScanRequest request) {
         this.snapshot = snapshot;
-        this.beforeImages = beforeImages;
+        this.images = images;
         this.request = request;
         this.isBackward = request.access() == ScanRequest.Access.BACKWARD;
         this.maxBytes = Math.clamp(request.maxBytes(), 1, MAX_PAGE_BYTES);
+    }
+
+    static boolean isTableDropped(StateSnapshot snapshot, ScanRequest request) {
+        return snapshot.get(StorageKeys.forDroppedTable(request.shardId(), request.storageId())) != null;
     }
 
     Message readPage() {
@@ -63,27 +67,27 @@ final class PageReader implements StateSnapshot.ValueVisitor {
 
     private void readRow() {
         byte[] key = toStorageKey(request.fromKey());
-        byte[] row = beforeImages.containsKey(key) ? beforeImages.get(key).orElse(null) : snapshot.get(key);
+        byte[] row = images.containsKey(key) ? images.get(key).orElse(null) : snapshot.get(key);
         if (row != null) {
             visit(row, row.length);
         }
     }
 
-    /** Reading keys doubles the cost of a scan, so it merges by key only from the first before image on. */
+    /** Reading keys doubles the cost of a scan, so it merges by key only from the first image on. */
     private void scanRows() {
         byte[] from = toStorageKey(request.fromKey());
         byte[] to = toStorageKey(request.toKey());
-        byte[] imageKey = isBackward ? beforeImages.lowerKey(to) : beforeImages.ceilingKey(from);
+        byte[] imageKey = isBackward ? images.lowerKey(to) : images.ceilingKey(from);
         if (imageKey == null
                 || Arrays.compareUnsigned(imageKey, from) < 0
                 || Arrays.compareUnsigned(imageKey, to) >= 0) {
             scanSnapshot(from, to);
         } else if (isBackward) {
             scanSnapshot(getSuccessor(imageKey), to);
-            mergeBeforeImages(from, getSuccessor(imageKey));
+            mergeImages(from, getSuccessor(imageKey));
         } else {
             scanSnapshot(from, imageKey);
-            mergeBeforeImages(imageKey, to);
+            mergeImages(imageKey, to);
         }
     }
 
@@ -91,13 +95,12 @@ final class PageReader implements StateSnapshot.ValueVisitor {
         unreadKey = snapshot.scanValues(from, to, isBackward, request.isSmall(), this);
     }
 
-    private void mergeBeforeImages(byte[] from, byte[] to) {
+    private void mergeImages(byte[] from, byte[] to) {
         if (unreadKey == null) {
-            OverlayScan.run(
-                    snapshot::scan, beforeImages, image -> image.orElse(null), from, to, isBackward, (key, row) -> {
-                        unreadKey = visit(row, row.length) ? null : key;
-                        return unreadKey == null;
-                    });
+            OverlayScan.run(snapshot::scan, images, image -> image.orElse(null), from, to, isBackward, (key, row) -> {
+                unreadKey = visit(row, row.length) ? null : key;
+                return unreadKey == null;
+            });
         }
     }
 

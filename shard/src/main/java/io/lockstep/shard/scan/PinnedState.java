@@ -132,7 +132,7 @@ final class PinnedState {
 
     private Message readPage(StateSnapshot source, ScanRequest request) {
         boolean isDropped = droppedByStorageId.computeIfAbsent(
-                request.storageId(), id -> source.get(StorageKeys.forDroppedTable(request.shardId(), id)) != null);
+                request.storageId(), _ -> PageReader.isTableDropped(source, request));
         return isDropped ? new ScanRefusal(true) : new PageReader(source, beforeImages, request).readPage();
     }
 

@@ -34,6 +34,7 @@ public final class ScanService {
     private final UndoBudget budget;
     private final ReplicatedGroup group;
     private final Supplier<AppliedState> state;
+    private final RecentPageReader recentPages;
     private final Map<Long, PinnedState> pinsByIndex = new TreeMap<>();
     private boolean closed;
 
@@ -50,6 +51,7 @@ public final class ScanService {
         this.budget = budget;
         this.group = group;
         this.state = state;
+        this.recentPages = new RecentPageReader(store);
     }
 
     public void scan(ScanRequest request, Consumer<Message> responder) {
@@ -60,7 +62,12 @@ public final class ScanService {
         awaitApplied(
                 new LogPosition(request.term(), request.index()),
                 MAX_APPLY_POLL_COUNT,
-                () -> getOrLoadPin(request.index()).scan(request, responder),
+                () -> {
+                    if (pinsByIndex.containsKey(request.index())
+                            || !recentPages.tryScan(state.get(), request, responder)) {
+                        getOrLoadPin(request.index()).scan(request, responder);
+                    }
+                },
                 () -> responder.accept(new ScanRefusal(false)));
     }
 
