@@ -27,7 +27,7 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     /** The workers of a reference query start at slightly different times. */
     private static final long UNKNOWN_JOB_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
-    private static final long THROTTLED_PAGE_PAUSE_NANOS = MILLISECONDS.toNanos(15);
+    private static final long THROTTLED_PAGE_PAUSE_NANOS = MILLISECONDS.toNanos(10);
 
     private final AuditContext context;
     private final Map<Long, Job> jobsById = new HashMap<>();

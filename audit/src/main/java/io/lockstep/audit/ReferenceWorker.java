@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceWorker {
     /** The sampled rows travel in one message. */
     private static final int MAX_SAMPLE_BYTES = 32 << 20;
+
+    /** Between two pauses the CPU caches are lost, and a row operation takes 2 to 4 microseconds on a busy node. */
+    private static final int THROTTLED_SLICE_WORK_UNITS = 96;
 
     private final AuditContext context;
     private final long jobId;
@@ -127,15 +131,12 @@ final class ReferenceWorker {
     }
 
     private RowSource execute(Plan fragment) {
-        return new QueryExecution(
-                fragment,
-                EvaluationContext.EMPTY,
-                this::openScan,
-                new ExecutionResources(
-                        context.loop(),
-                        context.runtime().disk(),
-                        context.memory(),
-                        job.isThrottled() ? context.throttledExecutor() : context.loop()));
+        Disk disk = context.runtime().disk();
+        ExecutionResources resources = job.isThrottled()
+                ? new ExecutionResources(
+                        context.loop(), disk, context.memory(), context.throttledExecutor(), THROTTLED_SLICE_WORK_UNITS)
+                : new ExecutionResources(context.loop(), disk, context.memory());
+        return new QueryExecution(fragment, EvaluationContext.EMPTY, this::openScan, resources);
     }
 
     private RowSource openScan(ScanQuery query) {

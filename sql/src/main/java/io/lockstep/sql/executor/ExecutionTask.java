@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduling state and resources that the operators of one execution share. */
 final class ExecutionTask {
-    /** Row operations per slice: about half a millisecond. Counting them keeps a simulation deterministic. */
-    private static final int SLICE_WORK_UNITS = 2048;
 
     private final EvaluationContext context;
     private final ExecutionResources resources;
@@ -43,7 +41,7 @@ final class ExecutionTask {
         if (failure != null) {
             throw new SqlException(failure);
         }
-        remainingWorkUnits = SLICE_WORK_UNITS;
+        remainingWorkUnits = resources.sliceWorkUnits();
     }
 
     void chargeWork() {

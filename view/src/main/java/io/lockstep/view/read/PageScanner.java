@@ -26,7 +26,7 @@ final class PageScanner {
     private static final int MAX_PAGE_ENTRIES = 4096;
 
     /** The audit reads all the time, so its pages must be too short to show in the latency of other reads. */
-    private static final int MAX_AUDIT_PAGE_ENTRIES = 512;
+    private static final int MAX_AUDIT_PAGE_ENTRIES = 256;
 
     private static final byte[] EMPTY = {};
 
