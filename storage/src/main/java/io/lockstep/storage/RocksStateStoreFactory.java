@@ -54,8 +54,10 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
         this.blobOptions = createOptions(memoryBytes)
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(MIN_BLOB_BYTES)
-                // Keeps the few values that do live long from pinning their files.
-                .setEnableBlobGarbageCollection(true);
+                .setBlobFileSize(16 * MEBIBYTE)
+                // Keeps values that do live long from pinning their files, once there are 50 files.
+                .setEnableBlobGarbageCollection(true)
+                .setBlobGarbageCollectionAgeCutoff(0.02);
     }
 
     private Options createOptions(long memoryBytes) {
