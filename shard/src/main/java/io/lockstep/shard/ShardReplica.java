@@ -195,7 +195,7 @@ final class ShardReplica implements StateMachine {
         stream.removeExpiredSubscribers();
         scans.removeExpiredPins();
         if (leader != null) {
-            leader.abortIdleTransactions();
+            leader.onTick();
         }
         scheduleCleanup(metadata.catalog());
         appliedIndexByTick.addLast(state.appliedPosition().index());

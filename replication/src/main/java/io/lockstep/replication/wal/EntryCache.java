@@ -1,5 +1,7 @@
 package io.lockstep.replication.wal;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 import io.lockstep.replication.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,10 @@ final class EntryCache {
     private static final int MAX_EVICTED_ENTRY_COUNT = 1024;
 
     private final List<LogEntry> entries = new ArrayList<>();
-    private final LongConsumer sizeChangeListener;
+    /** Parallel to {@link #entries}, so that an eviction need not load each old entry from memory. */
+private final IntArrayList sizes = new IntArrayList();
+
+private final LongConsumer sizeChangeListener;
     private long sizeBytes;
 
     EntryCache(LongConsumer sizeChangeListener) {
@@ -32,7 +37,9 @@ final class EntryCache {
 
     void add(LogEntry entry) {
         entries.add(entry);
-        changeSize(getSizeBytes(entry));
+        int entryBytes = entry.payload().length + ENTRY_OVERHEAD_BYTES;
+sizes.add(entryBytes);
+changeSize(entryBytes);
     }
 
     void removeFrom(long index) {
@@ -49,7 +56,7 @@ final class EntryCache {
         int maxCount = Math.min(toOffset(maxIndex + 1), MAX_EVICTED_ENTRY_COUNT);
         int count = 0;
         while (excessBytes > 0 && count < maxCount) {
-            excessBytes -= getSizeBytes(entries.get(count++));
+            excessBytes -= sizes.getInt(count++);
         }
         removeRange(0, count);
     }
@@ -59,9 +66,13 @@ final class EntryCache {
     }
 
     private void removeRange(int fromOffset, int toOffset) {
-        List<LogEntry> removed = entries.subList(fromOffset, toOffset);
-        changeSize(-removed.stream().mapToLong(EntryCache::getSizeBytes).sum());
-        removed.clear();
+        long removedBytes = 0;
+for (int offset = fromOffset; offset < toOffset; offset++) {
+removedBytes += sizes.getInt(offset);
+}
+changeSize(-removedBytes);
+entries.subList(fromOffset, toOffset).clear();
+sizes.removeElements(fromOffset, toOffset);
     }
 
     private void changeSize(long byteCount) {
@@ -69,7 +80,5 @@ final class EntryCache {
         sizeChangeListener.accept(byteCount);
     }
 
-    private static long getSizeBytes(LogEntry entry) {
-        return (long) entry.payload().length + ENTRY_OVERHEAD_BYTES;
-    }
+    
 }

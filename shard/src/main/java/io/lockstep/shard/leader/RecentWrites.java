@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The newest version of each key whose log entry, committed or not, has not been written to the store. */
+/** The newest version of each key whose log entry, committed or not, the store lacks or has only recently received. */
 final class RecentWrites {
     /** @param isUpdate whether the key existed before, which predicts that it is read again */
     record Version(long index, byte @Nullable [] value, boolean isUpdate) {}
@@ -23,7 +23,10 @@ final class RecentWrites {
     /** The same versions in key order, maintained only once a scan has needed them. */
     private @Nullable NavigableMap<byte[], Version> sortedVersions;
 
-    RecentWrites() {
+    /** No version has a lower index. */
+private long oldestIndex;
+
+RecentWrites() {
         this(new Object2ObjectLinkedOpenHashMap<>(2048));
     }
 
@@ -47,13 +50,24 @@ final class RecentWrites {
         }
     }
 
-    void removeThrough(long index, BiConsumer<ByteKey, Version> onRemoved) {
-        while (!versions.isEmpty()
-                && requireNonNull(versions.get(versions.firstKey())).index() <= index) {
-            onRemoved.accept(versions.firstKey(), versions.removeFirst());
-        }
-        sortedVersions = null;
-    }
+    /** Removes up to {@code maxCount} of the versions up to {@code index}, oldest first. */
+void removeThrough(long index, int maxCount, BiConsumer<ByteKey, Version> onRemoved) {
+for (int count = 0; count < maxCount && oldestIndex <= index && !versions.isEmpty(); count++) {
+ByteKey key = versions.firstKey();
+oldestIndex = requireNonNull(versions.get(key)).index();
+if (oldestIndex <= index) {
+onRemoved.accept(key, versions.removeFirst());
+if (sortedVersions != null) {
+sortedVersions.remove(key.bytes());
+}
+}
+}
+}
+
+/** Stops maintaining the key order until the next scan. */
+void discardKeyOrder() {
+sortedVersions = null;
+}
 
     void scan(StateReader store, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
         if (sortedVersions == null) {

@@ -197,7 +197,8 @@ public final class ShardLeader {
         log.rows().onWritten(state.writtenIndex());
     }
 
-    public void abortIdleTransactions() {
+    public void onTick() {
+log.rows().onTick();
         transactions.abortIdleTransactions();
     }
 
