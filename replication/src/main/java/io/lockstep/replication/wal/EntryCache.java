@@ -1,8 +1,7 @@
 package io.lockstep.replication.wal;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-
 import io.lockstep.replication.LogEntry;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -16,9 +15,9 @@ final class EntryCache {
 
     private final List<LogEntry> entries = new ArrayList<>();
     /** Parallel to {@link #entries}, so that an eviction need not load each old entry from memory. */
-private final IntArrayList sizes = new IntArrayList();
+    private final IntArrayList sizes = new IntArrayList();
 
-private final LongConsumer sizeChangeListener;
+    private final LongConsumer sizeChangeListener;
     private long sizeBytes;
 
     EntryCache(LongConsumer sizeChangeListener) {
@@ -38,8 +37,8 @@ private final LongConsumer sizeChangeListener;
     void add(LogEntry entry) {
         entries.add(entry);
         int entryBytes = entry.payload().length + ENTRY_OVERHEAD_BYTES;
-sizes.add(entryBytes);
-changeSize(entryBytes);
+        sizes.add(entryBytes);
+        changeSize(entryBytes);
     }
 
     void removeFrom(long index) {
@@ -67,18 +66,16 @@ changeSize(entryBytes);
 
     private void removeRange(int fromOffset, int toOffset) {
         long removedBytes = 0;
-for (int offset = fromOffset; offset < toOffset; offset++) {
-removedBytes += sizes.getInt(offset);
-}
-changeSize(-removedBytes);
-entries.subList(fromOffset, toOffset).clear();
-sizes.removeElements(fromOffset, toOffset);
+        for (int offset = fromOffset; offset < toOffset; offset++) {
+            removedBytes += sizes.getInt(offset);
+        }
+        changeSize(-removedBytes);
+        entries.subList(fromOffset, toOffset).clear();
+        sizes.removeElements(fromOffset, toOffset);
     }
 
     private void changeSize(long byteCount) {
         sizeBytes += byteCount;
         sizeChangeListener.accept(byteCount);
     }
-
-    
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's rows as of the end of its log: recent writes over a row cache over the store. Use it on the loop. */
 final class LeaderRows implements RowReader {
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
-private static final int MOVED_ROWS_PER_CHANGE = 4;
+    private static final int MOVED_ROWS_PER_CHANGE = 4;
 
     private final StateStore store;
     private final ReadBudget budget;
@@ -29,8 +29,8 @@ private static final int MOVED_ROWS_PER_CHANGE = 4;
     private final Object2ObjectLinkedOpenHashMap<ByteKey, byte[]> cache = new Object2ObjectLinkedOpenHashMap<>();
 
     private long cacheBytes;
-private long writtenIndex;
-private boolean proposedSinceTick;
+    private long writtenIndex;
+    private boolean proposedSinceTick;
     private @Nullable KnownRows knownRows;
 
     /** The rows at one instant, for use by one other thread. */
@@ -140,11 +140,11 @@ private boolean proposedSinceTick;
             byte[] cached = change.before() == null ? null : cache.remove(change.key());
             if (cached != null) {
                 cacheBytes -= computeWeight(change.key(), cached);
-}
-}
-// Moving the rows of all shards when the store has written them would stall the loop for tens of milliseconds.
-moveWrittenRowsToCache(MOVED_ROWS_PER_CHANGE * writeSet.listChanges().size());
-proposedSinceTick = true;
+            }
+        }
+        // Moving the rows of all shards when the store has written them would stall the loop for tens of milliseconds.
+        moveWrittenRowsToCache(MOVED_ROWS_PER_CHANGE * writeSet.listChanges().size());
+        proposedSinceTick = true;
     }
 
     void onCatalogChanged() {
@@ -152,20 +152,22 @@ proposedSinceTick = true;
     }
 
     void onWritten(long index) {
-writtenIndex = index;
-recentWrites.discardKeyOrder();
-}
+        writtenIndex = index;
+        recentWrites.discardKeyOrder();
+    }
 
-void onTick() {
-if (!proposedSinceTick) {
-moveWrittenRowsToCache(Integer.MAX_VALUE);
-}
-proposedSinceTick = false;
-}
+    void onTick() {
+        if (!proposedSinceTick) {
+            moveWrittenRowsToCache(Integer.MAX_VALUE);
+        }
+        proposedSinceTick = false;
+    }
 
-private void moveWrittenRowsToCache(int maxRowCount) {
-recentWrites.removeThrough(
-writtenIndex, maxRowCount, (key, version) -> addToCache(key, version.isUpdate() ? version.value() : null));
+    private void moveWrittenRowsToCache(int maxRowCount) {
+        recentWrites.removeThrough(
+                writtenIndex,
+                maxRowCount,
+                (key, version) -> addToCache(key, version.isUpdate() ? version.value() : null));
     }
 
     private void addToCache(ByteKey key, byte @Nullable [] value) {

@@ -24,9 +24,9 @@ final class RecentWrites {
     private @Nullable NavigableMap<byte[], Version> sortedVersions;
 
     /** No version has a lower index. */
-private long oldestIndex;
+    private long oldestIndex;
 
-RecentWrites() {
+    RecentWrites() {
         this(new Object2ObjectLinkedOpenHashMap<>(2048));
     }
 
@@ -51,23 +51,23 @@ RecentWrites() {
     }
 
     /** Removes up to {@code maxCount} of the versions up to {@code index}, oldest first. */
-void removeThrough(long index, int maxCount, BiConsumer<ByteKey, Version> onRemoved) {
-for (int count = 0; count < maxCount && oldestIndex <= index && !versions.isEmpty(); count++) {
-ByteKey key = versions.firstKey();
-oldestIndex = requireNonNull(versions.get(key)).index();
-if (oldestIndex <= index) {
-onRemoved.accept(key, versions.removeFirst());
-if (sortedVersions != null) {
-sortedVersions.remove(key.bytes());
-}
-}
-}
-}
+    void removeThrough(long index, int maxCount, BiConsumer<ByteKey, Version> onRemoved) {
+        for (int count = 0; count < maxCount && oldestIndex <= index && !versions.isEmpty(); count++) {
+            ByteKey key = versions.firstKey();
+            oldestIndex = requireNonNull(versions.get(key)).index();
+            if (oldestIndex <= index) {
+                onRemoved.accept(key, versions.removeFirst());
+                if (sortedVersions != null) {
+                    sortedVersions.remove(key.bytes());
+                }
+            }
+        }
+    }
 
-/** Stops maintaining the key order until the next scan. */
-void discardKeyOrder() {
-sortedVersions = null;
-}
+    /** Stops maintaining the key order until the next scan. */
+    void discardKeyOrder() {
+        sortedVersions = null;
+    }
 
     void scan(StateReader store, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
         if (sortedVersions == null) {

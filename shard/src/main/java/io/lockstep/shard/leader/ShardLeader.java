@@ -198,7 +198,7 @@ public final class ShardLeader {
     }
 
     public void onTick() {
-log.rows().onTick();
+        log.rows().onTick();
         transactions.abortIdleTransactions();
     }
 

@@ -1,0 +1,93 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.controller.feed.FeedMessage.GroupReport;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.replication.RaftBatch;
+import io.lockstep.runtime.Message;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.testing.simulator.SqlClient.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One shard acknowledges writes that never reach the controller, and then stops. Sessions have seen those writes. */
+class StalledShardSimulationTest {
+    private static final int SHARD_COUNT = 64;
+    private static final int STALLED_SHARD_ID = 7;
+    private static final int SESSION_COUNT = 16;
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(simulation, 3, new ClusterSettings(SHARD_COUNT, 3, 1, 0, 1, 2, 300));
+    private long lastKey;
+    private long acknowledgedCount;
+    private boolean shardDown;
+    private boolean stopped;
+
+    @Test
+    void otherShardsKeepCommittingAndReachingTheViews() {
+        try (var _ = SimulationLogFilter.install()) {
+            cluster.startNodesAndWait();
+            cluster.executeAndWait(0, "CREATE TABLE events (id bigint PRIMARY KEY)");
+            cluster.executeAndWait(
+                    0, "CREATE MATERIALIZED VIEW event_count AS SELECT count(*) AS row_count FROM events");
+            simulation.network().setInterceptor((_, _, message) -> removeStalledShard(message));
+            SqlClient dependent = new SqlClient(cluster, 0);
+            dependent.execute(List.of(createInsert(true)), TIMEOUT, response -> shardDown = response.isSuccess());
+            simulation.runUntil(() -> shardDown, TIMEOUT);
+
+            writeInLoop(dependent);
+            IntStream.range(1, SESSION_COUNT).forEach(index -> writeInLoop(new SqlClient(cluster, index % 3)));
+            simulation.runFor(Duration.ofSeconds(1));
+            stopped = true;
+            simulation.runFor(Duration.ofMillis(100));
+
+            assertThat(acknowledgedCount).isGreaterThan(100L * SESSION_COUNT);
+            assertThat(cluster.executeAndWait(1, "SELECT row_count FROM event_count")
+                            .results()
+                            .getLast())
+                    .containsExactly(Long.toString(acknowledgedCount));
+        }
+    }
+
+    private Message removeStalledShard(Message message) {
+        return switch (message) {
+            case GroupReport report ->
+                new GroupReport(
+                        report.clusterId(),
+                        report.commits().stream()
+                                .filter(commit -> commit.shardId() != STALLED_SHARD_ID)
+                                .toList(),
+                        report.ledGroups());
+            case RaftBatch batch
+            when shardDown ->
+                new RaftBatch(
+                        batch.messages().stream()
+                                .filter(member -> member.groupId() != STALLED_SHARD_ID)
+                                .toList(),
+                        batch.round());
+            default -> message;
+        };
+    }
+
+    private void writeInLoop(SqlClient client) {
+        client.execute(List.of(createInsert(false)), TIMEOUT, response -> {
+            acknowledgedCount += response.isSuccess() ? 1 : 0;
+            if (!stopped) {
+                writeInLoop(client);
+            }
+        });
+    }
+
+    private Statement createInsert(boolean onStalledShard) {
+        do {
+            lastKey++;
+        } while ((KeyCodec.partitionOfValue(lastKey, SHARD_COUNT) == STALLED_SHARD_ID) != onStalledShard);
+        return new Statement("INSERT INTO events VALUES ($1)", lastKey);
+    }
+}
