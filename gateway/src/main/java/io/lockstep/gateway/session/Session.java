@@ -249,7 +249,8 @@ public final class Session {
                         ? null
                         : settings.timeZone().getId(),
                 (int) NANOSECONDS.toMillis(settings.waitTimeoutNanos()),
-                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()));
+                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()),
+                token.listDependencies());
     }
 
     private static int findUserId(Catalog catalog, String name) {

@@ -2,6 +2,7 @@ package io.lockstep.protocol.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param lockTimeoutMillis the limit for acquiring the lock; 0 selects {@link #DEFAULT_LOCK_TIMEOUT_MILLIS}
  */
 public record StatementOptions(
-        long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
+        long transactionTimestamp,
+        @Nullable String timeZone,
+        int waitTimeoutMillis,
+        int lockTimeoutMillis,
+        List<Dependency> dependencies) {
+    public StatementOptions(
+            long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
+        this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, List.of());
+    }
+
     public static final int DEFAULT_LOCK_TIMEOUT_MILLIS = 20_000;
 
     public long lockTimeoutNanos() {

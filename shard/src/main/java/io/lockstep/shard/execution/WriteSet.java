@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import io.lockstep.protocol.shard.Dependency;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.state.OverlayScan;
@@ -103,10 +104,10 @@ public final class WriteSet {
         };
     }
 
-    public byte[] encodeEntry(RequestRecord request) {
+    public byte[] encodeEntry(RequestRecord request, List<Dependency> dependencies) {
         byte[] requestRecord = request.encode();
         ByteWriter output = new ByteWriter((int) sizeBytes + requestRecord.length);
-        EntryFormat.writeTransactionHeader(output, requestRecord);
+        EntryFormat.writeTransactionHeader(output, requestRecord, dependencies);
         for (Change change : changes.values()) {
             byte[] key = change.key().bytes();
             if (!Arrays.equals(change.before(), change.after())) {
