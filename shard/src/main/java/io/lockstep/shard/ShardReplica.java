@@ -108,7 +108,6 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public void apply(LogEntry entry) {
-        state.forgetDependencies(context.cluster().latestCut().index(shardId));
         state.apply(entry);
         context.writer().markDirty(state, entry.payload().length);
         if (leader != null) {
@@ -137,7 +136,6 @@ final class ShardReplica implements StateMachine {
     void reportPosition(StatusReporter reporter) {
         if (leader != null) {
             LogPosition position = state.appliedPosition();
-            reporter.reportDependencies(shardId, state.listDependentEntries());
             reporter.reportCommit(shardId, position.term(), position.index(), state.catalogVersion());
         }
     }

@@ -5,7 +5,6 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ViewBacklog;
-import io.lockstep.protocol.shard.DependentEntry;
 import io.lockstep.runtime.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,11 +59,7 @@ public sealed interface FeedMessage extends Message {
     record ConfirmCommits() implements FeedMessage {}
 
     /** A committed position, at or before which the shard's log has reached {@code catalogVersion}. */
-    record Commit(int shardId, long term, long index, long catalogVersion, List<DependentEntry> dependentEntries) {
-        Commit(int shardId, long term, long index, long catalogVersion) {
-            this(shardId, term, index, catalogVersion, List.of());
-        }
-    }
+    record Commit(int shardId, long term, long index, long catalogVersion) {}
 
     /**
      * A group that the sender leads.

@@ -54,10 +54,7 @@ final class GroupReporter {
 
     /** Thread-safe. The callback runs on the host's lane. */
     void confirmCommits(Consumer<List<Commit>> onConfirmed) {
-        loop.execute(() -> groups.confirmCommits(confirmed -> loop.execute(() -> onConfirmed.accept(confirmed.stream()
-                .filter(commit -> commits[commit.shardId()].index() >= commit.index())
-                .map(commit -> commits[commit.shardId()])
-                .toList()))));
+        loop.execute(() -> groups.confirmCommits(onConfirmed));
     }
 
     private void tick() {

@@ -9,13 +9,11 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
-import io.lockstep.protocol.shard.DependentEntry;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -31,7 +29,6 @@ final class NodeReporter implements StatusReporter {
     private final ClusterView view;
     private final List<GroupReporter> groupReporters;
     private final CatchUpTracker catchUp;
-    private final List<List<DependentEntry>> dependentEntries;
     private long statusSequence;
 
     /** Takes the node's replication hosts in the order of their shard lanes. */
@@ -39,8 +36,6 @@ final class NodeReporter implements StatusReporter {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
         this.view = view;
-        this.dependentEntries =
-                new ArrayList<>(Collections.nCopies(view.metadata().shardCount(), List.of()));
         this.catchUp = new CatchUpTracker(loop.nowNanos());
         this.groupReporters = replicationHosts.stream()
                 .map(host -> new GroupReporter(network, view, host))
@@ -52,12 +47,7 @@ final class NodeReporter implements StatusReporter {
     public void reportCommit(int shardId, long term, long index, long catalogVersion) {
         groupReporters
                 .get(ShardLane.ofShard(shardId, groupReporters.size()).index())
-                .reportCommit(new Commit(shardId, term, index, catalogVersion, dependentEntries.get(shardId)));
-    }
-
-    @Override
-    public void reportDependencies(int shardId, List<DependentEntry> entries) {
-        dependentEntries.set(shardId, entries);
+                .reportCommit(new Commit(shardId, term, index, catalogVersion));
     }
 
     /** Passes the positions of the shards whose leadership by this node a quorum confirms after this call. */

@@ -8,11 +8,8 @@ import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.CutCodec;
-import io.lockstep.protocol.shard.DependentEntry;
 import io.lockstep.runtime.EventLoop;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Accumulates the committed positions that shards report, and turns them into the next cut. */
 final class CutMaker {
@@ -23,7 +20,6 @@ final class CutMaker {
     private final long[] terms;
     private final long[] indexes;
     private final long[] catalogVersions;
-    private final Map<Integer, List<DependentEntry>> dependentEntries = new TreeMap<>();
     private Cut latestCut;
     private long nextCutNanos;
     private long previousLagNanos;
@@ -50,7 +46,6 @@ final class CutMaker {
         if (commit.index() > indexes[shardId]) {
             terms[shardId] = commit.term();
             indexes[shardId] = commit.index();
-            dependentEntries.put(shardId, commit.dependentEntries());
             uncoveredCommits = true;
         }
     }
@@ -74,23 +69,6 @@ final class CutMaker {
         return nextCutNanos - loop.nowNanos();
     }
 
-    /** A transaction follows a no-op of its own term, so its predecessor has the same term. */
-    private boolean omitEntriesWithUncoveredDependencies(Cut cut) {
-        boolean lowered = false;
-        for (Map.Entry<Integer, List<DependentEntry>> shard : dependentEntries.entrySet()) {
-            for (DependentEntry entry : shard.getValue()) {
-                if (cut.covers(shard.getKey(), entry.index())
-                        && !entry.dependencies().stream()
-                                .allMatch(dependency -> cut.covers(dependency.shardId(), dependency.index()))) {
-                    cut.terms()[shard.getKey()] = entry.term();
-                    cut.indexes()[shard.getKey()] = entry.index() - 1;
-                    lowered = true;
-                }
-            }
-        }
-        return lowered;
-    }
-
     /** Returns the next cut in {@link CutCodec} format. */
     byte[] makeCut(ClusterMetadata metadata) {
         Cut previous = latestCut;
@@ -100,10 +78,6 @@ final class CutMaker {
                 loop.wallClockMicros(),
                 terms.clone(),
                 indexes.clone());
-        boolean lowered = true;
-        while (lowered) {
-            lowered = omitEntriesWithUncoveredDependencies(latestCut);
-        }
         uncoveredCommits = false;
         long intervalNanos =
                 Math.max(backlogIntervalNanos, CutPacing.computeIntervalNanos(metadata, previous, latestCut));

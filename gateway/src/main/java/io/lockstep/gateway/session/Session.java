@@ -249,8 +249,7 @@ public final class Session {
                         ? null
                         : settings.timeZone().getId(),
                 (int) NANOSECONDS.toMillis(settings.waitTimeoutNanos()),
-                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()),
-                token.listDependencies());
+                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()));
     }
 
     private static int findUserId(Catalog catalog, String name) {

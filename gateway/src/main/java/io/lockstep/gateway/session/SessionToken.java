@@ -7,20 +7,14 @@ import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.protocol.shard.Dependency;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlState;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
 public final class SessionToken {
     static final int NO_SHARD = -1;
-
-    /** Saves back-to-back writes the wait for a cut. Off, because one stalled shard can then stop every view. */
-    private static final boolean LOGS_DEPENDENCIES = Boolean.getBoolean("lockstep.logDependencies");
 
     private final Session session;
     private final Lane lane;
@@ -87,10 +81,6 @@ public final class SessionToken {
      * here, so it also contains everything that the session did before. The shard's own log orders its own positions.
      */
     CompletableFuture<Void> awaitAdmission(int shardId) {
-        if (LOGS_DEPENDENCIES) {
-            token.compact(this::findFirstCoveringCut);
-            return Futures.DONE;
-        }
         CompletableFuture<Void> admission = awaitPositions(shardId);
         if (admission.isDone()) {
             return admission;
@@ -117,14 +107,6 @@ public final class SessionToken {
     public CompletableFuture<Void> readPosition(int shardId) {
         return session.callShard(callback -> lane.shards().readPosition(shardId, callback))
                 .thenAccept(_ -> {});
-    }
-
-    List<Dependency> listDependencies() {
-        List<Dependency> dependencies = new ArrayList<>();
-        for (int i = 0; LOGS_DEPENDENCIES && i < token.positionCount(); i++) {
-            dependencies.add(new Dependency(token.getShardId(i), token.getLogIndex(i)));
-        }
-        return dependencies;
     }
 
     void reportChange(ByteWriter out) {

@@ -1,6 +1,5 @@
 package io.lockstep.protocol.cluster;
 
-import io.lockstep.protocol.shard.DependentEntry;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -14,9 +13,6 @@ public interface StatusReporter {
      * @param catalogVersion the latest catalog version committed in the shard's log
      */
     void reportCommit(int shardId, long term, long index, long catalogVersion);
-
-    /** Precedes {@link #reportCommit} with the entries up to its position that a cut may not cover yet. */
-    default void reportDependencies(int shardId, List<DependentEntry> entries) {}
 
     /** Adds a thread-safe source that each heartbeat polls, every few milliseconds during DDL. Thread-safe. */
     void addProgressSource(Supplier<List<ReplicaProgress>> source);

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.codec.Codec;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +24,6 @@ public final class EntryFormat {
 
     private static final byte CATALOG_VERSION = 1;
     private static final byte TRANSACTION = 2;
-
-    /** A transaction whose request record starts with its dependencies. */
-    private static final byte DEPENDENT_TRANSACTION = 3;
-
-    private static final Codec<Dependency[]> DEPENDENCIES_CODEC = Codec.of(Dependency[].class);
 
     private EntryFormat() {}
 
@@ -53,10 +46,7 @@ public final class EntryFormat {
         if (payload.length == 0 || payload[0] == CATALOG_VERSION) {
             return false;
         }
-        checkState(
-                payload[0] == TRANSACTION || payload[0] == DEPENDENT_TRANSACTION,
-                "unknown log entry kind %s",
-                payload[0]);
+        checkState(payload[0] == TRANSACTION, "unknown log entry kind %s", payload[0]);
         return true;
     }
 
@@ -65,34 +55,8 @@ public final class EntryFormat {
         output.writeLengthPrefixed(requestRecord);
     }
 
-    public static void writeTransactionHeader(ByteWriter output, byte[] requestRecord, List<Dependency> dependencies) {
-        if (dependencies.isEmpty()) {
-            writeTransactionHeader(output, requestRecord);
-            return;
-        }
-        ByteWriter header = new ByteWriter();
-        DEPENDENCIES_CODEC.write(header, dependencies.toArray(Dependency[]::new));
-        header.writeBytes(requestRecord);
-        output.writeByte(DEPENDENT_TRANSACTION);
-        output.writeLengthPrefixed(header.toByteArray());
-    }
-
-    public static List<Dependency> decodeDependencies(byte[] payload) {
-        return payload[0] == DEPENDENT_TRANSACTION ? List.of(DEPENDENCIES_CODEC.read(readHeader(payload))) : List.of();
-    }
-
     public static byte[] copyRequestRecord(byte[] payload) {
-        ByteReader header = readHeader(payload);
-        if (payload[0] == DEPENDENT_TRANSACTION) {
-            DEPENDENCIES_CODEC.read(header);
-        }
-        return header.readBytes(header.remaining());
-    }
-
-    private static ByteReader readHeader(byte[] payload) {
-        ByteReader input = new ByteReader(payload, 1, payload.length - 1);
-        int length = input.readVarInt();
-        return new ByteReader(payload, input.position(), length);
+        return new ByteReader(payload, 1, payload.length - 1).readLengthPrefixed();
     }
 
     /** Appends a change of a table row or, if {@code indexEntry}, of an entry in one of the table's local indexes. */

@@ -2,7 +2,6 @@ package io.lockstep.protocol.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lockTimeoutMillis the limit for acquiring the lock; 0 selects {@link #DEFAULT_LOCK_TIMEOUT_MILLIS}
  */
 public record StatementOptions(
-        long transactionTimestamp,
-        @Nullable String timeZone,
-        int waitTimeoutMillis,
-        int lockTimeoutMillis,
-        List<Dependency> dependencies) {
-    public StatementOptions(
-            long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
-        this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, List.of());
-    }
-
+        long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
     public static final int DEFAULT_LOCK_TIMEOUT_MILLIS = 20_000;
 
     public long lockTimeoutNanos() {

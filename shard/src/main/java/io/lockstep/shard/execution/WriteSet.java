@@ -1,6 +1,5 @@
 package io.lockstep.shard.execution;
 
-import io.lockstep.protocol.shard.Dependency;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.state.OverlayScan;
@@ -104,10 +103,10 @@ public final class WriteSet {
         };
     }
 
-    public byte[] encodeEntry(RequestRecord request, List<Dependency> dependencies) {
+    public byte[] encodeEntry(RequestRecord request) {
         byte[] requestRecord = request.encode();
         ByteWriter output = new ByteWriter((int) sizeBytes + requestRecord.length);
-        EntryFormat.writeTransactionHeader(output, requestRecord, dependencies);
+        EntryFormat.writeTransactionHeader(output, requestRecord);
         for (Change change : changes.values()) {
             byte[] key = change.key().bytes();
             if (!Arrays.equals(change.before(), change.after())) {

@@ -1,6 +1,5 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.protocol.shard.Dependency;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -10,7 +9,6 @@ import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.storage.StorageException;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -57,8 +55,8 @@ final class LeaderLog {
         }
     }
 
-    void propose(WriteSet writeSet, RequestRecord request, List<Dependency> dependencies, LongConsumer onCommitted) {
-        long index = group.propose(writeSet.encodeEntry(request, dependencies)).index();
+    void propose(WriteSet writeSet, RequestRecord request, LongConsumer onCommitted) {
+        long index = group.propose(writeSet.encodeEntry(request)).index();
         rows.addProposal(index, writeSet);
         commitWaiters.add(new Waiter(index, () -> onCommitted.accept(index)));
     }

@@ -305,14 +305,10 @@ final class TransactionManager {
                 message.sequence(),
                 message.lowestPendingSequence(),
                 ActiveRequest.isKeptForRetry(results) ? results : null);
-        log.propose(
-                writeSet,
-                requestRecord,
-                ((Operation.Execute) message.operation()).options().dependencies(),
-                index -> {
-                    services.commitCounter.increment();
-                    responder.accept(request, new ShardResult(shardId, index, true, results, null));
-                });
+        log.propose(writeSet, requestRecord, index -> {
+            services.commitCounter.increment();
+            responder.accept(request, new ShardResult(shardId, index, true, results, null));
+        });
     }
 
     private boolean areValid(List<CompiledPlan> plans) {

@@ -2,8 +2,6 @@ package io.lockstep.shard.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lockstep.protocol.shard.Dependency;
-import io.lockstep.protocol.shard.DependentEntry;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.LogEntry;
@@ -11,12 +9,9 @@ import io.lockstep.replication.LogPosition;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.storage.StateReader;
 import io.lockstep.storage.StateStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +23,7 @@ public final class AppliedState {
     private static final int HISTORY_BATCH_SIZE = 64;
     private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
 
-    record Header(
-            int formatVersion,
-            LogPosition appliedPosition,
-            long catalogVersion,
-            long forgottenThroughIndex,
-            @Nullable List<DependentEntry> dependentEntries) {}
+    record Header(int formatVersion, LogPosition appliedPosition, long catalogVersion, long forgottenThroughIndex) {}
 
     /** The changes up to {@code throughIndex} that the store lacks. Immutable. */
     record Delta(int shardId, long throughIndex, List<LogEntry> entries, List<KeyValue> metadataWrites) {
@@ -64,7 +54,6 @@ public final class AppliedState {
 
     private final int shardId;
     private final RequestHistory history;
-    private final Deque<DependentEntry> dependentEntries = new ArrayDeque<>();
     private final List<LogEntry> unwrittenEntries = new ArrayList<>();
     /** How many of {@link #unwrittenEntries} belong to deltas that are being written. */
     private int capturedEntryCount;
@@ -102,7 +91,6 @@ public final class AppliedState {
         state.appliedPosition = header.appliedPosition();
         state.writtenIndex = header.appliedPosition().index();
         state.catalogVersion = header.catalogVersion();
-        state.dependentEntries.addAll(Objects.requireNonNullElse(header.dependentEntries(), List.of()));
         return state;
     }
 
@@ -121,16 +109,6 @@ public final class AppliedState {
 
     public long catalogVersion() {
         return catalogVersion;
-    }
-
-    public List<DependentEntry> listDependentEntries() {
-        return List.copyOf(dependentEntries);
-    }
-
-    public void forgetDependencies(long coveredIndex) {
-        while (!dependentEntries.isEmpty() && dependentEntries.getFirst().index() <= coveredIndex) {
-            dependentEntries.removeFirst();
-        }
     }
 
     public RequestHistory history() {
@@ -160,10 +138,6 @@ public final class AppliedState {
         appliedPosition = entry.position();
         if (EntryFormat.isTransaction(entry.payload())) {
             unwrittenEntries.add(entry);
-            List<Dependency> dependencies = EntryFormat.decodeDependencies(entry.payload());
-            if (!dependencies.isEmpty()) {
-                dependentEntries.add(new DependentEntry(entry.term(), entry.index(), dependencies));
-            }
             if (++unrecordedEntryCount == HISTORY_BATCH_SIZE) {
                 updateHistory();
             }
@@ -175,12 +149,7 @@ public final class AppliedState {
     Delta captureDelta() {
         updateHistory();
         List<KeyValue> writes = new ArrayList<>();
-        Header header = new Header(
-                FORMAT_VERSION,
-                appliedPosition,
-                catalogVersion,
-                history.forgottenThroughIndex(),
-                listDependentEntries());
+        Header header = new Header(FORMAT_VERSION, appliedPosition, catalogVersion, history.forgottenThroughIndex());
         writes.add(new KeyValue(StorageKeys.forHeader(shardId), HEADER_CODEC.encode(header)));
         history.drainChanges(shardId, writes);
         List<LogEntry> entries = new ArrayList<>(unwrittenEntries.subList(capturedEntryCount, unwrittenEntries.size()));
