@@ -12,10 +12,8 @@ import io.lockstep.replication.raft.RaftReplica;
 import io.lockstep.replication.raft.ReplicaListener;
 import io.lockstep.replication.raft.ReplicaState;
 import io.lockstep.replication.wal.GroupLog;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +30,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     private final EntryApplier applier;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
-    private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
+    private final ReadIndexQueue pendingReads = new ReadIndexQueue();
     private long retentionIndex = Long.MAX_VALUE;
     /** Proposals after this index wait for the next round. */
     private long sendableIndex = Long.MAX_VALUE;
@@ -42,8 +40,6 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     private boolean caughtUp;
     private boolean changed;
     private boolean closed;
-
-    private record PendingRead(long round, long commitIndex, ReadIndexCallback callback) {}
 
     HostedGroup(
             RaftHost host,
@@ -134,7 +130,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
                 stateMachine.onLeadershipGained(state.term());
             }
             leader.sendAppends(sendableIndex);
-            confirmReads(leader);
+            pendingReads.confirmReads(leader, appliedPosition());
         }
     }
 
@@ -184,7 +180,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         if (leading) {
             Leader leader = requireNonNull(replica.leader());
             long round = leader.formsQuorumWith(readerNodeId, readerTerm) ? 0 : leader.requestReadRound();
-            pendingReads.add(new PendingRead(round, state.commitIndex(), callback));
+            pendingReads.add(round, state.commitIndex(), callback);
             markChanged();
         } else {
             callback.onNotLeader();
@@ -269,9 +265,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         if (leading) {
             leading = false;
             stateMachine.onLeadershipLost();
-            while (!pendingReads.isEmpty()) {
-                pendingReads.remove().callback().onNotLeader();
-            }
+            pendingReads.failReads();
         }
     }
 
@@ -318,15 +312,6 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         if (term != publishedVoterTerm) {
             publishedVoterTerm = term;
             host.publishVoterTerm(log.groupId(), term);
-        }
-    }
-
-    private void confirmReads(Leader leader) {
-        long confirmedRound = pendingReads.isEmpty() ? 0 : leader.computeConfirmedReadRound();
-        while (!pendingReads.isEmpty()
-                && pendingReads.element().round() <= confirmedRound
-                && pendingReads.element().commitIndex() <= appliedPosition().index()) {
-            pendingReads.remove().callback().onConfirmed(appliedPosition());
         }
     }
 

@@ -72,7 +72,7 @@ public final class ShardHost implements AutoCloseable {
         this.loop = runtime.loop(lane.lane());
         this.replication = replication;
         this.reporter = reporter;
-        ShardStore store = new ShardStore(runtime, lane.lane(), stores);
+        ShardStore store = new ShardStore(runtime, lane, stores);
         StateWriter writer = new StateWriter(loop, store, memoryBytes / 8, new WriteListener());
         Endpoint endpoint = RpcEndpoint.bind(
                         runtime.network(), Service.SHARD.addressOn(runtime.nodeId(), lane.lane()), this::onMessage)

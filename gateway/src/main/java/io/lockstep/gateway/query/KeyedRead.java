@@ -121,12 +121,12 @@ final class KeyedRead {
     private static CompletableFuture<List<StatementResult>> readScans(
             Session session, ByteKey key, List<ShardStatement> statements) {
         Transaction transaction = session.transaction();
-        if (transaction.locksReads() || transaction.getLockedKeys().contains(key)) {
+        if (transaction.isolation().locksReads() || transaction.getLockedKeys().contains(key)) {
             List<ShardCall> calls = statements.stream().map(ShardCall::ofQuery).toList();
             calls.forEach(call -> transaction.enqueue(key, call));
             return transaction.flush().thenApply(_ -> Lists.transform(calls, ShardCall::getResult));
         }
-        transaction.recordReadWithoutLock();
+        transaction.isolation().recordReadWithoutLock();
         return session.callShard(callback -> session.lane()
                         .shards()
                         .read(key.bytes(), List.copyOf(statements), session.createStatementOptions(), callback))

@@ -66,10 +66,10 @@ public final class PageRead {
         }
         PreparedRead read = prepareRead(session, index, formats);
         Transaction transaction = session.transaction();
-        transaction.recordReadWithoutLock();
+        transaction.isolation().recordReadWithoutLock();
         boolean isLatest = session.settings().readsLatest();
-        if (transaction.holdsOneCut()) {
-            return transaction.acquireSnapshot(isLatest).thenCompose(snapshot -> {
+        if (transaction.isolation().holdsOneCut()) {
+            return transaction.isolation().acquireSnapshot(isLatest).thenCompose(snapshot -> {
                 if (snapshot.catalog().version() != catalogVersion) {
                     throw new SqlException(ShardResult.STALE_PLAN);
                 }

@@ -105,7 +105,7 @@ public final class PreparedQuery {
     public boolean isKeyedRead(Session session) {
         return keyedRead != null
                 && keyedRead.hasOneKeyExpression()
-                && !session.transaction().holdsOneCut();
+                && !session.transaction().isolation().holdsOneCut();
     }
 
     /** Starts an execution. It fails with {@link ShardResult#STALE_PLAN} if the statement must be planned again. */
@@ -136,18 +136,18 @@ public final class PreparedQuery {
         }
         Transaction transaction = session.transaction();
         CompletableFuture<RowSource> keyedRows =
-                keyedRead == null || transaction.holdsOneCut() ? null : keyedRead.tryOpen(context);
+                keyedRead == null || transaction.isolation().holdsOneCut() ? null : keyedRead.tryOpen(context);
         if (keyedRows != null) {
             return keyedRows;
         }
-        transaction.recordReadWithoutLock();
+        transaction.isolation().recordReadWithoutLock();
         boolean isLatest = requiresLatest || session.settings().readsLatest();
-        if (!needsSnapshot && !transaction.holdsOneCut()) {
+        if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
             return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, Map.of()));
         }
         return readLockedRows(session)
                 .thenCompose(lockedRows -> coverKeyedShards(context)
-                        .thenCompose(_ -> transaction.acquireSnapshot(isLatest))
+                        .thenCompose(_ -> transaction.isolation().acquireSnapshot(isLatest))
                         .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows)));
     }
 
@@ -156,7 +156,7 @@ public final class PreparedQuery {
         Session session = context.session();
         RowSource rows = RowSources.addCloseAction(
                 execute(context, snapshot.cut(), lockedRows),
-                () -> session.transaction().releaseSnapshot(snapshot));
+                () -> session.transaction().isolation().releaseSnapshot(snapshot));
         if (snapshot.catalog().version() != catalog.version()) {
             rows.close();
             throw new SqlException(ShardResult.STALE_PLAN);
@@ -177,7 +177,7 @@ public final class PreparedQuery {
     /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */
     private CompletableFuture<Void> coverKeyedShards(StatementContext context) {
         Session session = context.session();
-        if (session.transaction().getHeldSnapshot() != null) {
+        if (session.transaction().isolation().getHeldSnapshot() != null) {
             return Futures.DONE;
         }
         return CompletableFuture.allOf(evaluateShardKeys(context)

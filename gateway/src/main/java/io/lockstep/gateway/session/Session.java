@@ -153,7 +153,7 @@ public final class Session {
                     "permission denied: %s needs the %s privilege, which user \"%s\" lacks"
                             .formatted(operation, required.name().toLowerCase(Locale.ROOT), user));
         }
-        if (required != Privilege.READ && transaction.isReadOnly()) {
+        if (required != Privilege.READ && transaction.isolation().isReadOnly()) {
             throw new SqlException(
                     SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + operation + " in a read-only transaction");
         }

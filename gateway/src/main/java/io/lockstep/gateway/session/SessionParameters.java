@@ -61,10 +61,12 @@ public final class SessionParameters {
             case "lockstep.session" -> session.token().merge(Objects.requireNonNullElse(value, ""), true);
             case "transaction_isolation" ->
                 session.transaction()
+                        .isolation()
                         .setModes(new TransactionModes(
                                 parseIsolation(normalizeMode(Setting.DEFAULT_ISOLATION, value)), null));
             case "transaction_read_only" ->
                 session.transaction()
+                        .isolation()
                         .setModes(new TransactionModes(
                                 null,
                                 normalizeMode(Setting.DEFAULT_READ_ONLY, value).equals("on")));
@@ -129,8 +131,9 @@ public final class SessionParameters {
                         : formatPositions(session.lane().cluster().findCut(token.lastReadCut()));
             case "lockstep.commit_position" -> token.formatCommitPosition();
             case "transaction_isolation" ->
-                formatIsolation(session.transaction().getIsolation());
-            case "transaction_read_only" -> formatBoolean(session.transaction().isReadOnly());
+                formatIsolation(session.transaction().isolation().getLevel());
+            case "transaction_read_only" ->
+                formatBoolean(session.transaction().isolation().isReadOnly());
             case "is_superuser" -> formatBoolean(session.hasPrivilege(Privilege.ADMIN));
             case "session_authorization" -> session.user();
             case "role" -> "none";

@@ -9,7 +9,6 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.ByteKey;
@@ -27,24 +26,28 @@ public final class Transaction {
     private static final int[] NO_KEYS = {};
 
     private final Session session;
+    private final TransactionIsolation isolation;
     private final TableLocks tableLocks;
     private final SavepointStack savepoints = new SavepointStack();
     private Runnable finishListener = () -> {};
     private boolean isInBlock;
     private boolean isFailed;
-    private boolean hasReadWithoutLock;
-    private @Nullable Isolation isolation;
-    private @Nullable Boolean isReadOnly;
+
     private @Nullable Long timestamp;
     private @Nullable ShardTransactions writes;
     private @Nullable SchemaChanges schemaChanges;
-    private @Nullable Snapshot snapshot;
+
     private boolean hasCommittedEarly;
     private boolean hasCommittedSchema;
 
     Transaction(Session session) {
         this.session = session;
+        this.isolation = new TransactionIsolation(session, this);
         this.tableLocks = new TableLocks(session);
+    }
+
+    public TransactionIsolation isolation() {
+        return isolation;
     }
 
     public void setFinishListener(Runnable listener) {
@@ -60,27 +63,11 @@ public final class Transaction {
     }
 
     public boolean hasAccessedRows() {
-        return hasReadWithoutLock || writes != null || schemaChanges != null;
+        return isolation.hasReadWithoutLock() || hasLocked() || schemaChanges != null;
     }
 
-    public boolean isReadOnly() {
-        return isReadOnly == null ? session.settings().isReadOnlyByDefault() : isReadOnly;
-    }
-
-    /** Returns whether all statements read at one cut. */
-    public boolean holdsOneCut() {
-        return isInBlock && isReadOnly();
-    }
-
-    /** Returns whether a read must hold the lock on its shard key value. */
-    public boolean locksReads() {
-        return (isInBlock || writes != null) && !isReadOnly() && getIsolation() != Isolation.READ_COMMITTED;
-    }
-
-    Isolation getIsolation() {
-        return isolation == null
-                ? SessionParameters.parseIsolation(session.settings().defaultIsolation())
-                : isolation;
+    boolean hasLocked() {
+        return writes != null;
     }
 
     /** Returns the value of {@code now()}. */
@@ -96,6 +83,7 @@ public final class Transaction {
         if (schemaChanges != null && schemaChanges.hasUnpublishedChanges()) {
             return schemaChanges.getLocalCatalog();
         }
+        Snapshot snapshot = isolation.getHeldSnapshot();
         return snapshot == null ? session.lane().cluster().metadata().catalog() : snapshot.catalog();
     }
 
@@ -126,25 +114,7 @@ public final class Transaction {
             session.sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         isInBlock = true;
-        setModes(modes);
-    }
-
-    public void setModes(TransactionModes modes) {
-        boolean isChange = (modes.isolation() != null && modes.isolation() != getIsolation())
-                || (modes.isReadOnly() != null && modes.isReadOnly() != isReadOnly());
-        if (isChange && hasAccessedRows()) {
-            throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "transaction modes must be set before any query");
-        }
-        isolation = modes.isolation() == null ? getIsolation() : modes.isolation();
-        isReadOnly = modes.isReadOnly() == null ? isReadOnly() : modes.isReadOnly();
-    }
-
-    /** Records a read of a view or of unlocked rows, if the isolation level allows one. */
-    public void recordReadWithoutLock() {
-        if (locksReads()) {
-            throw createIsolationError();
-        }
-        hasReadWithoutLock = true;
+        isolation.setModes(modes);
     }
 
     public Set<ByteKey> getLockedKeys() {
@@ -161,29 +131,15 @@ public final class Transaction {
             writes = new ShardTransactions(session);
         }
         if (!writes.keys().isEmpty() && !writes.keys().contains(shardKey)) {
-            checkSecondKey();
+            isolation.checkSecondKey();
         }
-        if (hasReadWithoutLock && getIsolation() != Isolation.READ_COMMITTED) {
-            throw createIsolationError();
-        }
+        isolation.checkLockAllowed();
         writes.add(shardKey, call);
     }
 
     /** Makes {@code sourceKey} commit only after {@code destinationKey} has. Both keys must have been enqueued. */
     public void recordRowMove(ByteKey sourceKey, ByteKey destinationKey) {
         requireNonNull(writes).recordRowMove(sourceKey, destinationKey);
-    }
-
-    /** Throws unless this transaction may write under more than one shard key value. */
-    public void checkSecondKey() {
-        if (getIsolation() != Isolation.READ_COMMITTED) {
-            throw createIsolationError();
-        }
-        if (!session.settings().isPerKey()) {
-            throw SqlException.createSecondShardKeyError()
-                    .withHint(
-                            "Use one transaction per value, or SET lockstep.atomicity = 'per_key' to commit each value separately.");
-        }
     }
 
     /** Records that rows were committed ahead of this transaction, so that a rollback warns about them. */
@@ -193,7 +149,7 @@ public final class Transaction {
 
     /** Returns {@code error}, extended by what this transaction has committed despite it. */
     public SqlError describeFailure(SqlError error) {
-        if (holdsOneCut() && snapshot != null && error.sqlState().equals(SqlState.SNAPSHOT_TOO_OLD)) {
+        if (isolation.getHeldSnapshot() != null && error.sqlState().equals(SqlState.SNAPSHOT_TOO_OLD)) {
             // A failover or a pause can cost a transaction its cut. Frameworks retry 40001, but not 72000.
             return new SqlError(SqlState.SERIALIZATION_FAILURE, error.message()).withHint("Retry the transaction.");
         }
@@ -313,35 +269,6 @@ public final class Transaction {
         }
     }
 
-    /** Returns the cut that a read-only block holds, or null before its first read. */
-    public @Nullable Snapshot getHeldSnapshot() {
-        return snapshot;
-    }
-
-    /** Returns the cut for a statement to read at. Pass it to {@link #releaseSnapshot} afterwards. */
-    public CompletableFuture<Snapshot> acquireSnapshot(boolean isLatest) {
-        if (snapshot != null) {
-            if (!session.token().isCoveredBy(snapshot.cut())) {
-                throw new SqlException(
-                                SqlState.SERIALIZATION_FAILURE,
-                                "the token is newer than cut " + snapshot.cut().number()
-                                        + ", which this transaction holds")
-                        .withHint("Set the token before the transaction's first read.");
-            }
-            return CompletableFuture.completedFuture(snapshot);
-        }
-        return Snapshot.acquire(session, isLatest).thenApply(acquired -> {
-            snapshot = holdsOneCut() ? acquired : null;
-            return acquired;
-        });
-    }
-
-    public void releaseSnapshot(Snapshot released) {
-        if (!released.equals(snapshot)) {
-            released.close();
-        }
-    }
-
     private CompletableFuture<Void> commitWrites(ShardTransactions committed) {
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().writes();
@@ -356,31 +283,18 @@ public final class Transaction {
     private CompletableFuture<Void> finish(boolean isCommitted) {
         finishListener.run();
         session.parameters().finishTransaction(isCommitted);
-        if (snapshot != null) {
-            snapshot.close();
-        }
+        isolation.reset();
         savepoints.clear();
         isInBlock = false;
         isFailed = false;
-        hasReadWithoutLock = false;
-        isolation = null;
-        isReadOnly = null;
         timestamp = null;
         writes = null;
         schemaChanges = null;
-        snapshot = null;
         hasCommittedEarly = false;
         hasCommittedSchema = false;
         CompletableFuture<Void> release = tableLocks.releaseAll();
         return release.isDone()
                 ? session.releaseTransactionLocks()
                 : release.thenCompose(_ -> session.releaseTransactionLocks());
-    }
-
-    private static SqlException createIsolationError() {
-        return new SqlException(
-                        SqlState.INVALID_TRANSACTION_STATE,
-                        "a read-write transaction above READ COMMITTED can access only the table rows of one shard key value")
-                .withHint("Use BEGIN READ ONLY to read views and other values at one cut, or READ COMMITTED.");
     }
 }

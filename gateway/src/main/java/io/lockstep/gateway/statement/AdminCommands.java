@@ -62,7 +62,7 @@ final class AdminCommands {
         if (user.isNew()
                 || user.privilege() != null
                 || !user.name().equals(session.user())
-                || session.transaction().isReadOnly()) {
+                || session.transaction().isolation().isReadOnly()) {
             session.checkAccess(Privilege.ADMIN, user.isNew() ? "CREATE USER" : "ALTER USER");
         }
         String password = user.password();

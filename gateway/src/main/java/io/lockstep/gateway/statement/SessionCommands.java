@@ -40,7 +40,7 @@ final class SessionCommands {
             when set.isSessionDefault() -> session.parameters().setDefaultModes(set.modes());
             case SessionCommand.SetTransaction set -> {
                 warnIfOutsideBlock(session);
-                transaction.setModes(set.modes());
+                transaction.isolation().setModes(set.modes());
             }
             case SessionCommand.SetSetting set -> session.parameters().set(set.name(), set.value(), set.isLocal());
             case SessionCommand.ResetAll _ -> session.parameters().resetAll();

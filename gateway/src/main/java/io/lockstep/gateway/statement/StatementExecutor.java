@@ -142,7 +142,7 @@ public final class StatementExecutor {
     /** The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. */
     private boolean canRetryAtNewerCut(CompiledStatement statement, Throwable failure) {
         return statement.command() instanceof Command.Query
-                && !transaction.holdsOneCut()
+                && !transaction.isolation().holdsOneCut()
                 && (firstCutExpiryNanos == null
                         || session.lane().loop().nowNanos() - firstCutExpiryNanos
                                 < session.settings().waitTimeoutNanos())

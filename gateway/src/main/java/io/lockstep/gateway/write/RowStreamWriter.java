@@ -107,7 +107,7 @@ final class RowStreamWriter {
     }
 
     private CompletableFuture<Void> startBulkWrite() {
-        session.transaction().checkSecondKey();
+        session.transaction().isolation().checkSecondKey();
         session.recordProgress();
         BulkWriter bulk = new BulkWriter(session, write, parameters);
         bulkWriter = bulk;

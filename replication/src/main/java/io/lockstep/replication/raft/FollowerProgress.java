@@ -1,5 +1,7 @@
 package io.lockstep.replication.raft;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.raft.RaftMessage.Append;
@@ -27,7 +29,10 @@ final class FollowerProgress {
     private final Queue<InFlightAppend> inFlightAppends = new ArrayDeque<>();
     private long inFlightBytes;
     private long nextIndex;
+
+    /** The end of the prefix that the follower has fsynced. Unlike in plain Raft, it falls after a disk rollback. */
     private long matchIndex;
+
     private long readRound;
     private long acknowledgedReadRound;
     private long silentTicks;
@@ -103,6 +108,11 @@ final class FollowerProgress {
     }
 
     void onAccepted(AppendAccepted accepted) {
+        checkState(
+                accepted.verifiedIndex() <= log.lastIndex(),
+                "%s received %s beyond the end of its log",
+                state,
+                accepted);
         silentTicks = 0;
         electable = accepted.electable();
         acknowledgedReadRound = Math.max(acknowledgedReadRound, accepted.readRound());

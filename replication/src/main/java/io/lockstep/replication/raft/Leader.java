@@ -80,6 +80,7 @@ public final class Leader {
         membershipPlanner.setTargetVoters(voters);
     }
 
+    /** Raft thesis, section 3.10: stops proposing, and tells the target to campaign once it has the whole log. */
     public void transferLeadership(int nodeId) {
         FollowerProgress target = followers.get(nodeId);
         if (transferTarget == null
@@ -106,6 +107,7 @@ public final class Leader {
         long durableIndex = log.durableIndex();
         if (durableIndex > state.commitIndex()) {
             long index = Math.min(durableIndex, computeQuorumValue(durableIndex, FollowerProgress::matchIndex));
+            // Raft thesis, section 3.6.2: an earlier term's entry commits only with one of this term.
             if (index > state.commitIndex() && log.getTerm(index) == state.term()) {
                 state.advanceCommitIndex(index);
             }
@@ -139,6 +141,7 @@ public final class Leader {
         followers.values().forEach(FollowerProgress::tick);
     }
 
+    /** Raft thesis, section 6.2: a leader without a quorum steps down, so that its clients look for another. */
     boolean canMakeProgress() {
         long quorumSilentTicks = -computeQuorumValue(0, follower -> -follower.silentTicks());
         return quorumSilentTicks <= RaftTiming.CHECK_QUORUM_TICKS && diskStallTicks <= RaftTiming.DISK_STALL_TICKS;

@@ -197,6 +197,7 @@ public final class RaftReplica {
         state.send(candidateId, new VoteResponse(state.groupId, term, request.kind(), request.incarnation(), granted));
     }
 
+    /** Raft thesis, section 9.6: a pre-vote changes no term, so a rejoining replica cannot depose a leader. */
     private boolean tryGrantPreVote(int candidateId, VoteRequest request) {
         if (request.term() <= state.term() || !request.lastPosition().isAtLeast(log.lastPosition())) {
             return false;
@@ -208,6 +209,7 @@ public final class RaftReplica {
         return true;
     }
 
+    /** Raft thesis, section 3.6.1: one vote per term, and only for a log that is at least as up to date. */
     private boolean tryGrantVote(int candidateId, VoteRequest request) {
         observeTerm(request.term());
         int votedFor = log.hardState().votedFor();

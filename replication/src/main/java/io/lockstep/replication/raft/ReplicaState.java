@@ -27,6 +27,7 @@ public final class ReplicaState {
     private final List<Integer> lostNodeIds;
     private final Queue<Runnable> heldSends = EvictingQueue.create(MAX_HELD_MESSAGES);
     private Membership knownMembership;
+    /** Never decreases, and never exceeds the log's last index. */
     private long commitIndex;
 
     /**
@@ -110,7 +111,10 @@ public final class ReplicaState {
     }
 
     void advanceCommitIndex(long index) {
-        commitIndex = Math.max(commitIndex, index);
+        if (index > commitIndex) {
+            checkState(index <= log.lastIndex(), "%s would commit index %s beyond the end of its log", this, index);
+            commitIndex = index;
+        }
     }
 
     /** Appends the entries that the log lacks, replacing a conflicting suffix. Their predecessor must match. */

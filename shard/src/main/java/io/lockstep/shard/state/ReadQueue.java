@@ -8,17 +8,20 @@ import java.util.function.Consumer;
 
 /** Runs reads of the store off the loop, a few at a time, so that they leave threads for the log's writes. */
 public final class ReadQueue {
-    private static final int MAX_RUNNING_READS = 8;
+    private static final int MAX_RUNNING_READS_PER_LANE = 8;
+    private static final int MAX_RUNNING_READS_PER_NODE = 12;
 
     private final EventLoop loop;
+    private final int maxRunningReadCount;
     private final Consumer<Exception> onFailure;
     /** Bounded by the admission limits of the callers. */
     private final Queue<Runnable> waitingReads = new ArrayDeque<>();
 
     private int runningReadCount;
 
-    public ReadQueue(EventLoop loop, Consumer<Exception> onFailure) {
+    public ReadQueue(EventLoop loop, int laneCount, Consumer<Exception> onFailure) {
         this.loop = loop;
+        this.maxRunningReadCount = Math.clamp(MAX_RUNNING_READS_PER_NODE / laneCount, 1, MAX_RUNNING_READS_PER_LANE);
         this.onFailure = onFailure;
     }
 
@@ -32,7 +35,7 @@ public final class ReadQueue {
     }
 
     private void startOrEnqueue(Runnable start) {
-        if (runningReadCount == MAX_RUNNING_READS) {
+        if (runningReadCount == maxRunningReadCount) {
             waitingReads.add(start);
         } else {
             runningReadCount++;

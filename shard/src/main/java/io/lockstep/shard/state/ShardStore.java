@@ -1,5 +1,6 @@
 package io.lockstep.shard.state;
 
+import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.storage.KeyCodec;
@@ -31,15 +32,16 @@ public final class ShardStore implements AutoCloseable {
     private final SmallReadBatcher smallScanReads;
 
     /** Opens the newest generation and loads its replicas. Blocks. */
-    public ShardStore(NodeRuntime runtime, int lane, StateStoreFactory factory) {
-        this.namePrefix = lane == 0 ? "shards-" : "lane-" + lane + "-shards-";
+    public ShardStore(NodeRuntime runtime, ShardLane lane, StateStoreFactory factory) {
+        this.namePrefix = lane.index() == 0 ? "shards-" : "lane-" + lane.lane() + "-shards-";
         this.runtime = runtime;
         this.factory = factory;
         this.generation = listGenerations().max().orElse(1);
         this.data = openOrReplace();
-        this.statementReads = new ReadQueue(runtime.loop(lane), this::haltOnFailure);
-        this.scanReads = new ReadQueue(runtime.loop(lane), this::haltOnFailure);
-        this.smallScanReads = new SmallReadBatcher(runtime.loop(lane), this::haltOnFailure);
+        EventLoop loop = runtime.loop(lane.lane());
+        this.statementReads = new ReadQueue(loop, lane.count(), this::haltOnFailure);
+        this.scanReads = new ReadQueue(loop, lane.count(), this::haltOnFailure);
+        this.smallScanReads = new SmallReadBatcher(loop, lane.count(), this::haltOnFailure);
     }
 
     private StateStore openOrReplace() {

@@ -18,9 +18,9 @@ public final class SmallReadBatcher {
     private final ReadQueue queue;
     private List<Read> pendingReads = new ArrayList<>();
 
-    SmallReadBatcher(EventLoop loop, Consumer<Exception> onFailure) {
+    SmallReadBatcher(EventLoop loop, int laneCount, Consumer<Exception> onFailure) {
         this.loop = loop;
-        this.queue = new ReadQueue(loop, onFailure);
+        this.queue = new ReadQueue(loop, laneCount, onFailure);
     }
 
     public void submit(Supplier<Message> work, Consumer<Message> callback) {

@@ -1,0 +1,135 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.plan.SessionCommand.Isolation;
+import io.lockstep.sql.plan.SessionCommand.TransactionModes;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The modes of a session's current transaction, the accesses that they allow, and the cut that it may hold. */
+public final class TransactionIsolation {
+    private final Session session;
+    private final Transaction transaction;
+
+    // Null until BEGIN or SET TRANSACTION, so that the session's defaults apply.
+    private @Nullable Isolation level;
+    private @Nullable Boolean isReadOnly;
+
+    private @Nullable Snapshot snapshot;
+    private boolean hasReadWithoutLock;
+
+    TransactionIsolation(Session session, Transaction transaction) {
+        this.session = session;
+        this.transaction = transaction;
+    }
+
+    public boolean isReadOnly() {
+        return isReadOnly == null ? session.settings().isReadOnlyByDefault() : isReadOnly;
+    }
+
+    /** Returns whether all statements read at one cut. */
+    public boolean holdsOneCut() {
+        return transaction.isInBlock() && isReadOnly();
+    }
+
+    /** Returns whether a read must hold the lock on its shard key value. */
+    public boolean locksReads() {
+        return (transaction.isInBlock() || transaction.hasLocked())
+                && !isReadOnly()
+                && getLevel() != Isolation.READ_COMMITTED;
+    }
+
+    Isolation getLevel() {
+        return level == null
+                ? SessionParameters.parseIsolation(session.settings().defaultIsolation())
+                : level;
+    }
+
+    public void setModes(TransactionModes modes) {
+        boolean isChange = (modes.isolation() != null && modes.isolation() != getLevel())
+                || (modes.isReadOnly() != null && modes.isReadOnly() != isReadOnly());
+        if (isChange && transaction.hasAccessedRows()) {
+            throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, "transaction modes must be set before any query");
+        }
+        level = modes.isolation() == null ? getLevel() : modes.isolation();
+        isReadOnly = modes.isReadOnly() == null ? isReadOnly() : modes.isReadOnly();
+    }
+
+    /** Records a read of a view or of unlocked rows, if the isolation level allows one. */
+    public void recordReadWithoutLock() {
+        if (locksReads()) {
+            throw createIsolationError();
+        }
+        hasReadWithoutLock = true;
+    }
+
+    /** Throws unless this transaction may write under more than one shard key value. */
+    public void checkSecondKey() {
+        if (getLevel() != Isolation.READ_COMMITTED) {
+            throw createIsolationError();
+        }
+        if (!session.settings().isPerKey()) {
+            throw SqlException.createSecondShardKeyError()
+                    .withHint(
+                            "Use one transaction per value, or SET lockstep.atomicity = 'per_key' to commit each value separately.");
+        }
+    }
+
+    /** Returns the cut that a read-only block holds, or null before its first read. */
+    public @Nullable Snapshot getHeldSnapshot() {
+        return snapshot;
+    }
+
+    /** Returns the cut for a statement to read at. Pass it to {@link #releaseSnapshot} afterwards. */
+    public CompletableFuture<Snapshot> acquireSnapshot(boolean isLatest) {
+        if (snapshot != null) {
+            if (!session.token().isCoveredBy(snapshot.cut())) {
+                throw new SqlException(
+                                SqlState.SERIALIZATION_FAILURE,
+                                "the token is newer than cut " + snapshot.cut().number()
+                                        + ", which this transaction holds")
+                        .withHint("Set the token before the transaction's first read.");
+            }
+            return CompletableFuture.completedFuture(snapshot);
+        }
+        return Snapshot.acquire(session, isLatest).thenApply(acquired -> {
+            snapshot = holdsOneCut() ? acquired : null;
+            return acquired;
+        });
+    }
+
+    public void releaseSnapshot(Snapshot released) {
+        if (!released.equals(snapshot)) {
+            released.close();
+        }
+    }
+
+    boolean hasReadWithoutLock() {
+        return hasReadWithoutLock;
+    }
+
+    /** Throws unless the earlier reads allow this transaction to take a lock. */
+    void checkLockAllowed() {
+        if (hasReadWithoutLock && getLevel() != Isolation.READ_COMMITTED) {
+            throw createIsolationError();
+        }
+    }
+
+    void reset() {
+        if (snapshot != null) {
+            snapshot.close();
+        }
+        snapshot = null;
+        level = null;
+        isReadOnly = null;
+        hasReadWithoutLock = false;
+    }
+
+    private static SqlException createIsolationError() {
+        return new SqlException(
+                        SqlState.INVALID_TRANSACTION_STATE,
+                        "a read-write transaction above READ COMMITTED can access only the table rows of one shard key value")
+                .withHint("Use BEGIN READ ONLY to read views and other values at one cut, or READ COMMITTED.");
+    }
+}
