@@ -83,6 +83,26 @@ class ConstraintTest {
     }
 
     @Test
+    void remembersRemoteParentUntilTheChildTableChanges() {
+        cluster.commit(REMOTE_KEY, "INSERT INTO products VALUES (" + REMOTE_KEY + ")");
+        cluster.commit(1, "INSERT INTO orders VALUES (1, 2, " + REMOTE_KEY + ")");
+
+        // A repeated check would wait for a cut that covers this update.
+        cluster.delayedShardIds.add(ShardCluster.getShardId(REMOTE_KEY));
+        cluster.applyDdl("ALTER TABLE products ADD COLUMN price bigint");
+        cluster.commit(REMOTE_KEY, "UPDATE products SET price = 1 WHERE id = " + REMOTE_KEY);
+        cluster.commit(1, "INSERT INTO orders VALUES (1, 3, " + REMOTE_KEY + ")");
+        cluster.delayedShardIds.clear();
+
+        cluster.applyDdl("ALTER TABLE orders DROP CONSTRAINT orders_product_fkey");
+        cluster.commit(REMOTE_KEY, "DELETE FROM products WHERE id = " + REMOTE_KEY);
+        cluster.applyDdl("ALTER TABLE orders ADD FOREIGN KEY (product) REFERENCES products");
+        assertThat(cluster.fail(1, "INSERT INTO orders VALUES (1, 4, " + REMOTE_KEY + ")")
+                        .sqlState())
+                .isEqualTo("23503");
+    }
+
+    @Test
     void enforcesUniqueIndexOnRowsThatPredateIt() {
         cluster.applyDdl("CREATE UNIQUE INDEX orders_code ON orders (customer, code)");
         assertThat(cluster.query(1, "SELECT id FROM orders WHERE customer = 1 AND code = 'a'"))

@@ -119,6 +119,7 @@ final class RowWriter {
                     .remoteReferences()
                     .add(new RemoteReference(
                             execution.results().size(),
+                            reference.child().definition(),
                             parentShardId,
                             key,
                             () -> ConstraintErrors.createMissingParent(reference, childRow, context)

@@ -26,25 +26,30 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that referenced rows on other shards exist, and waits until a cut covers their insertion. Within one catalog
- * version such rows are never deleted, so a positive answer is cached.
+ * Checks that referenced rows on other shards exist, and waits until a cut covers their insertion. Such rows are never
+ * deleted while their foreign key exists, so a positive answer is cached for one revision of the referencing table.
  */
 final class ReferenceChecker {
-    private static final int CACHE_ENTRY_BYTES = 128;
+    private static final int CACHE_ENTRY_BYTES = 144;
 
     /** Receives null, or the error of the statement {@code statementIndex}. */
     interface Callback {
         void onChecked(int statementIndex, @Nullable SqlError error);
     }
 
+    private record CacheKey(int childTableId, int childRevision, ByteKey parentKey) {
+        CacheKey(RemoteReference reference) {
+            this(reference.child().id(), reference.child().revision(), reference.storageKey());
+        }
+    }
+
     private final EventLoop loop;
     private final ClusterView cluster;
     private final ShardClient client;
     private final long maxCachedKeyCount;
-    private final ObjectLinkedOpenHashSet<ByteKey> coveredKeys = new ObjectLinkedOpenHashSet<>();
+    private final ObjectLinkedOpenHashSet<CacheKey> coveredKeys = new ObjectLinkedOpenHashSet<>();
     private final List<Check> checksAwaitingCut = new ArrayList<>();
     private @Nullable Cancellable cutListener;
-    private long cachedCatalogVersion;
 
     ReferenceChecker(EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes) {
         this.loop = loop;
@@ -55,13 +60,9 @@ final class ReferenceChecker {
 
     /** Calls {@code callback} once, within this call if every row is cached. */
     void check(List<RemoteReference> references, long catalogVersion, int timeoutMillis, Callback callback) {
-        if (catalogVersion > cachedCatalogVersion) {
-            cachedCatalogVersion = catalogVersion;
-            coveredKeys.clear();
-        }
         List<RemoteReference> unknown = new ArrayList<>();
         for (RemoteReference reference : references) {
-            if (catalogVersion != cachedCatalogVersion || !coveredKeys.contains(reference.storageKey())) {
+            if (!coveredKeys.contains(new CacheKey(reference))) {
                 unknown.add(reference);
             }
         }
@@ -141,9 +142,7 @@ final class ReferenceChecker {
             Cut cut = cluster.latestCut();
             requiredIndexByShard.entrySet().removeIf(required -> cut.covers(required.getKey(), required.getValue()));
             if (requiredIndexByShard.isEmpty()) {
-                if (catalogVersion == cachedCatalogVersion) {
-                    references.forEach(reference -> coveredKeys.add(reference.storageKey()));
-                }
+                references.forEach(reference -> coveredKeys.add(new CacheKey(reference)));
                 while (coveredKeys.size() > maxCachedKeyCount) {
                     coveredKeys.removeFirst();
                 }
