@@ -21,6 +21,7 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The controller module's presence on every node: its membership in the cluster and, while the placement says so, a
@@ -50,7 +51,9 @@ public final class ControllerHost {
         this.runtime = runtime;
         this.rpc = RpcEndpoint.bind(runtime.network(), Service.CONTROLLER.addressOn(runtime.nodeId()), this::onRequest);
         this.replica = new ControllerReplica(runtime, replication, rpc, bootstrap);
-        this.member = new ClusterMember(runtime, replicationHosts, descriptor, bootstrap.seedIds(), identity, () -> {
+        List<Integer> contactIds = Stream.concat(bootstrap.seedIds().stream(), replica.listPossibleVoters().stream())
+                .toList();
+        this.member = new ClusterMember(runtime, replicationHosts, descriptor, contactIds, identity, () -> {
             replica.onNodeJoined();
 
             followPlacement();

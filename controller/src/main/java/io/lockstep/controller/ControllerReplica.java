@@ -13,7 +13,9 @@ import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.HistoryRestart;
 import io.lockstep.controller.state.SnapshotTransfer;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -26,6 +28,7 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,8 @@ final class ControllerReplica implements StateMachine {
     private final RpcEndpoint rpc;
     private final ClusterBootstrap bootstrap;
     private final CheckpointStore checkpoints;
+
+    private final List<Integer> possibleVoterIds = new ArrayList<>();
     private LogPosition appliedPosition = LogPosition.ZERO;
     private boolean checkpointScheduled;
     private boolean leading;
@@ -59,12 +64,27 @@ final class ControllerReplica implements StateMachine {
         if (snapshot != null) {
             restore(snapshot.position(), snapshot);
         }
+        if (state != null && !bootstrap.lostNodeIds().isEmpty()) {
+            for (ClusterNode node : state.metadata().nodes().values()) {
+                if (node.hasRole(Role.CONTROLLER)) {
+                    possibleVoterIds.add(node.nodeId());
+                    runtime.network()
+                            .setPeerAddress(node.nodeId(), node.descriptor().peerAddress());
+                }
+            }
+        }
     }
 
     void start(List<Integer> knownVoters) {
         if (group == null) {
-            group = replication.addGroup(GroupPlacement.CONTROLLER_GROUP_ID, knownVoters, appliedPosition, this);
+            group = replication.addGroup(
+                    GroupPlacement.CONTROLLER_GROUP_ID, knownVoters, possibleVoterIds, appliedPosition, this);
         }
+    }
+
+    /** Returns, in a forced recovery, the nodes that may have replaced this one as a voter while it was cut off. */
+    List<Integer> listPossibleVoters() {
+        return possibleVoterIds;
     }
 
     boolean pollUnansweredQuery() {

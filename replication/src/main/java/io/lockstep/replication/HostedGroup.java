@@ -58,7 +58,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         this.snapshotReceiver = new SnapshotReceiver(host, log, replica, stateMachine, applier);
     }
 
-    void start() {
+    void start(List<Integer> requiredNodeIds) {
         log.setOwner(this);
         boolean logHoldsState = state.markCommitted(applier.appliedPosition());
         if (host.options().acceptDataLoss()) {
@@ -72,7 +72,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
                     state,
                     appliedPosition());
         }
-        replica.start();
+        replica.start(requiredNodeIds);
         markChanged();
     }
 

@@ -82,7 +82,11 @@ public final class RaftHost implements ReplicationHost {
 
     @Override
     public ReplicatedGroup addGroup(
-            int groupId, List<Integer> knownVoters, LogPosition appliedPosition, StateMachine stateMachine) {
+            int groupId,
+            List<Integer> knownVoters,
+            List<Integer> requiredNodeIds,
+            LogPosition appliedPosition,
+            StateMachine stateMachine) {
         checkState(!groups.containsKey(groupId), "group %s is already added", groupId);
         HostedGroup group = new HostedGroup(this, wal.openGroup(groupId), knownVoters, appliedPosition, stateMachine);
         groups.put(groupId, group);
@@ -91,7 +95,7 @@ public final class RaftHost implements ReplicationHost {
         } else {
             caughtUp = false;
         }
-        group.start();
+        group.start(requiredNodeIds);
         return group;
     }
 

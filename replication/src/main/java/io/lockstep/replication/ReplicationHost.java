@@ -15,8 +15,21 @@ public interface ReplicationHost {
      *     these nodes have empty logs, they create the group. It excludes this node when this node is joining.
      * @param appliedPosition the last entry that the durable state of {@code stateMachine} includes
      */
+    default ReplicatedGroup addGroup(
+            int groupId, List<Integer> knownVoters, LogPosition appliedPosition, StateMachine stateMachine) {
+        return addGroup(groupId, knownVoters, List.of(), appliedPosition, stateMachine);
+    }
+
+    /**
+     * Starts a replica whose recovery also needs the replies of {@code requiredNodeIds}. A forced recovery has no quorum
+     * that intersects later memberships, so it must ask every survivor that may have become a voter.
+     */
     ReplicatedGroup addGroup(
-            int groupId, List<Integer> knownVoters, LogPosition appliedPosition, StateMachine stateMachine);
+            int groupId,
+            List<Integer> knownVoters,
+            List<Integer> requiredNodeIds,
+            LogPosition appliedPosition,
+            StateMachine stateMachine);
 
     /**
      * Stops a replica, if it was added, and deletes its log. Call it only after a committed, {@linkplain

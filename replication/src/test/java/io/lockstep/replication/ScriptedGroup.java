@@ -50,7 +50,7 @@ final class ScriptedGroup {
     void restartNode(int nodeId) {
         simulation.node(nodeId).crash();
         replicas.put(nodeId, new Replica(nodeId));
-        runStep(nodeId, RaftReplica::start);
+        runStep(nodeId, replica -> replica.start(List.of()));
     }
 
     void restartWithEmptyDisk(int nodeId) {

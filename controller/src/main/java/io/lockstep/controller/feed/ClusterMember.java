@@ -49,7 +49,7 @@ public final class ClusterMember {
             NodeRuntime runtime,
             List<ReplicationHost> replicationHosts,
             NodeDescriptor descriptor,
-            List<Integer> seedIds,
+            List<Integer> contactIds,
             @Nullable ClusterIdentity storedIdentity,
             Runnable onJoined) {
         this.runtime = runtime;
@@ -57,7 +57,7 @@ public final class ClusterMember {
         this.descriptor = descriptor;
         this.storedIdentity = storedIdentity;
         this.onJoined = onJoined;
-        this.contactNodeIds = new TreeSet<>(seedIds);
+        this.contactNodeIds = new TreeSet<>(contactIds);
         Address address = Service.CLUSTER_FEED.addressOn(runtime.nodeId());
         this.endpoint =
                 RpcEndpoint.bind(runtime.network(), address, this::onMessage).endpoint();

@@ -56,8 +56,9 @@ public final class RaftReplica {
         this.ticksUntilElection = 1 + rank * RaftTiming.RECOVERY_RETRY_TICKS;
     }
 
-    public void start() {
-        recovery.startRound();
+    /** Starts the restart rule, which waits for {@code requiredNodeIds} as it does for members. */
+    public void start(List<Integer> requiredNodeIds) {
+        recovery.start(requiredNodeIds);
     }
 
     /** Returns the leader role, or null if this replica does not hold it. */

@@ -33,6 +33,7 @@ final class RestartRecovery {
     private final ReplicaState state;
     private final RaftLog log;
     private final Set<Integer> contacts = new TreeSet<>();
+    private List<Integer> requiredNodeIds = List.of();
     private Map<Integer, RecoveryReply> replies = new TreeMap<>();
     private Map<Integer, RecoveryReply> previousPassReplies = Map.of();
     private @Nullable LogPosition floor;
@@ -81,7 +82,13 @@ final class RestartRecovery {
         }
     }
 
-    void startRound() {
+    void start(List<Integer> nodeIds) {
+        requiredNodeIds = state.excludeLostNodes(nodeIds);
+        requiredNodeIds.forEach(this::addContact);
+        startRound();
+    }
+
+    private void startRound() {
         querying = true;
         replies.clear();
         startPass();
@@ -155,6 +162,7 @@ final class RestartRecovery {
         Membership membership = Objects.requireNonNullElse(best.getValue().membership(), state.knownMembership());
         List<Integer> memberIds = state.excludeLostNodes(membership.listNodeIds());
         if (!replies.keySet().containsAll(memberIds)
+                || !replies.keySet().containsAll(requiredNodeIds)
                 || !haveKnownVotersReplied(state.nodeId)
                 || !memberIds.stream().allMatch(this::haveKnownVotersReplied)
                 || isMajorityDamaged(membership)) {

@@ -17,7 +17,7 @@ class LostMajoritySimulationTest {
     @Test
     void survivorsServeExactViewsAfterAcceptingDataLoss() {
         try (var _ = SimulationLogFilter.install()) {
-            SeedRunner.runSeeds(6, LostMajoritySimulationTest::runSeed);
+            SeedRunner.runSeeds(16, LostMajoritySimulationTest::runSeed);
         }
     }
 
