@@ -227,6 +227,16 @@ public final class RowCodec {
         return tag < 0 || (tag > INTEGER_BASE && tag < SHORT_TEXT);
     }
 
+    /** Returns whether the field is an integer from 0 to 127, which has no payload. */
+    public static boolean isSmallLong(byte[] bytes, int offset) {
+        return bytes[offset] < 0;
+    }
+
+    /** Like {@link #skipField}, for a field that is null or of type {@link FieldType#LONG}. */
+    public static int skipLong(byte[] bytes, int offset) {
+        return offset + 1 + Math.max(bytes[offset] - INTEGER_BASE, 0);
+    }
+
     public static boolean readBoolean(byte[] bytes, int offset) {
         return bytes[offset] == TRUE;
     }

@@ -25,6 +25,7 @@ import io.lockstep.view.replica.ReplicaWriter;
 import io.lockstep.view.replica.ViewReplica;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.PartitionKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,8 @@ import java.util.function.Consumer;
 
 /** Drives all the view replicas of a node on one event loop, and serves {@code Service.VIEW}. */
 final class ViewWriter {
+    /** After this long a step visits no further replica, and lets the event loop do other work first. */
+    private static final long STEP_NANOS = 700_000;
 
     private final EventLoop loop;
     private final ClusterView cluster;
@@ -43,9 +46,11 @@ final class ViewWriter {
     private final Runnable onCutPublished;
     private final CutHistory history;
     private final ReplicaSet replicaSet;
+    private final ArrayDeque<ViewReplica> unvisitedReplicas = new ArrayDeque<>();
     private final CheckpointServer checkpointServer;
     private List<ReplicaWriter> writers = List.of();
     private boolean isStepScheduled;
+    private boolean isPassRequested;
     private boolean acceptsFrames = true;
     private volatile List<ReplicaProgress> progress = List.of();
     private volatile boolean isCaughtUp;
@@ -122,6 +127,11 @@ final class ViewWriter {
     }
 
     private void requestStep() {
+        isPassRequested = true;
+        scheduleStep();
+    }
+
+    private void scheduleStep() {
         if (!isStepScheduled) {
             isStepScheduled = true;
             loop.execute(this::step);
@@ -131,11 +141,11 @@ final class ViewWriter {
     private void step() {
         isStepScheduled = false;
         published.installOfferedBlocks(memory);
-        boolean hasMore = false;
+        boolean hasMore = stepReplicas();
         boolean hasRemovedReplica = false;
         List<ReplicaWriter> running = new ArrayList<>(writers.size());
         for (ViewReplica replica : replicaSet.getReplicas().values()) {
-            hasMore |= replica.step(acceptsFrames);
+
             hasRemovedReplica |= replica.isRemoved();
             ReplicaWriter writer = replica.findWriter();
             if (writer != null) {
@@ -152,9 +162,25 @@ final class ViewWriter {
         if (hasRemovedReplica) {
             replicaSet.reconcile();
         }
-        if (hasMore || (wasStalled && acceptsFrames)) {
-            requestStep();
+        isPassRequested |= wasStalled && acceptsFrames;
+        if (hasMore || isPassRequested) {
+            scheduleStep();
         }
+    }
+
+    /** Continues the pass over all replicas, or starts the next one. Returns whether the pass is incomplete. */
+    private boolean stepReplicas() {
+        if (unvisitedReplicas.isEmpty()) {
+            isPassRequested = false;
+            unvisitedReplicas.addAll(replicaSet.getReplicas().values());
+        }
+        long startNanos = loop.nowNanos();
+        while (!unvisitedReplicas.isEmpty() && loop.nowNanos() - startNanos < STEP_NANOS) {
+            if (unvisitedReplicas.remove().step(acceptsFrames)) {
+                isPassRequested = true;
+            }
+        }
+        return !unvisitedReplicas.isEmpty();
     }
 
     private void publishCommonCut() {

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
+import java.time.LocalDate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,6 +25,17 @@ public final class AsciiWriter {
     /** Days from 2000-01-01 to 2000-03-01, where a 400-year cycle with leap days at the end of the year starts. */
     private static final int MARCH_FIRST_DAY = 60;
 
+    private static final int DAYS_PER_4_YEARS = 1461;
+
+    /** Days from March 1 to the next January 1. */
+    private static final int JANUARY_FIRST_DAY = 306;
+
+    /** The month in the second byte and the day in the first, by days since March 1. */
+    private static final int[] MONTHS_AND_DAYS = LocalDate.of(1999, 3, 1)
+            .datesUntil(LocalDate.of(2000, 3, 1))
+            .mapToInt(date -> (date.getMonthValue() << Byte.SIZE) | date.getDayOfMonth())
+            .toArray();
+
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> power * 10).limit(19).toArray();
     private static final byte[] DIGIT_PAIRS = IntStream.range(100, 200)
@@ -34,9 +46,12 @@ public final class AsciiWriter {
     private AsciiWriter() {}
 
     public static int writeLong(byte[] output, int offset, long value) {
-        if (value < 0 || value >= EIGHT_DIGIT_LIMIT) {
-            return writeWideLong(output, offset, value);
-        }
+        return value >= 0 && value < EIGHT_DIGIT_LIMIT
+                ? writeNarrowLong(output, offset, value)
+                : writeWideLong(output, offset, value);
+    }
+
+    private static int writeNarrowLong(byte[] output, int offset, long value) {
         long digits = spreadDigits(value);
         int leadingZeroBits = Long.numberOfTrailingZeros(digits | Long.MIN_VALUE) & -Byte.SIZE;
         LONGS.set(output, offset, (digits | ASCII_ZEROS) >>> leadingZeroBits);
@@ -47,11 +62,11 @@ public final class AsciiWriter {
     private static long spreadDigits(long value) {
         // The multiplications and shifts divide by 10,000, 100 and 10, exactly for the ranges involved.
         long high = (value * 109_951_163) >>> 40;
-        long quads = high | ((value - high * 10_000) << 32);
+        long quads = (value << 32) - high * ((10_000L << 32) - 1);
         long hundreds = ((quads * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
-        long pairs = hundreds | ((quads - hundreds * 100) << 16);
+        long pairs = (quads << 16) - hundreds * ((100 << 16) - 1);
         long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
-        return tens | ((pairs - tens * 10) << 8);
+        return (pairs << 8) - tens * ((10 << 8) - 1);
     }
 
     /** Writes three two-digit values with {@code separator} between them. */
@@ -66,9 +81,23 @@ public final class AsciiWriter {
     }
 
     private static int writeWideLong(byte[] output, int offset, long value) {
-        if (value >= 0) {
-            return writeDigits(output, offset, value, countDigits(value));
+        if (value < 0) {
+            return writeNegativeLong(output, offset, value);
         }
+        long high = value / EIGHT_DIGIT_LIMIT;
+        int end = high < EIGHT_DIGIT_LIMIT
+                ? writeNarrowLong(output, offset, high)
+                : writeEightDigits(
+                        output, writeNarrowLong(output, offset, high / EIGHT_DIGIT_LIMIT), high % EIGHT_DIGIT_LIMIT);
+        return writeEightDigits(output, end, value - high * EIGHT_DIGIT_LIMIT);
+    }
+
+    private static int writeEightDigits(byte[] output, int offset, long value) {
+        LONGS.set(output, offset, spreadDigits(value) | ASCII_ZEROS);
+        return offset + Long.BYTES;
+    }
+
+    private static int writeNegativeLong(byte[] output, int offset, long value) {
         if (value == Long.MIN_VALUE) {
             return writeAscii(output, offset, "-9223372036854775808");
         }
@@ -132,19 +161,19 @@ public final class AsciiWriter {
     /** Writes non-negative {@code micros} as {@code HH:MM:SS[.ffffff]}; the hours may exceed 99. */
     public static int writeTime(byte[] output, int offset, long micros) {
         long seconds = micros / DateTimes.MICROS_PER_SECOND;
-        long hours = seconds / 3600;
-        int secondOfHour = (int) (seconds - hours * 3600);
+        long minutes = micros / (60 * DateTimes.MICROS_PER_SECOND);
+        long hours = micros / (3600 * DateTimes.MICROS_PER_SECOND);
         int end = hours < 100 ? offset : writeLong(output, offset, hours / 100);
-        end = writeTriple(output, end, ':', hours % 100, secondOfHour / 60, secondOfHour % 60);
+        end = writeTriple(
+                output, end, ':', hours < 100 ? hours : hours % 100, minutes - hours * 60, seconds - minutes * 60);
         long fraction = micros - seconds * DateTimes.MICROS_PER_SECOND;
-        if (fraction != 0) {
-            output[end] = '.';
-            end = writeDigits(output, end + 1, fraction, 6);
-            while (output[end - 1] == '0') {
-                end--;
-            }
+        if (fraction == 0) {
+            return end;
         }
-        return end;
+        // The point replaces the second of two leading zeros.
+        long digits = spreadDigits(fraction);
+        LONGS.set(output, end, ((digits | ASCII_ZEROS) >>> Byte.SIZE) - ('0' - '.'));
+        return end + Long.BYTES - 1 - (Long.numberOfLeadingZeros(digits) >> 3);
     }
 
     private static int writeDateAndTime(byte[] output, int offset, long micros, long days) {
@@ -155,21 +184,19 @@ public final class AsciiWriter {
 
     /** Counts years from March, so that a leap day is the last day of its year. */
     private static int writeCalendarDate(byte[] output, int offset, long days) {
-        int shiftedDays = (int) days - MARCH_FIRST_DAY;
-        int dayOfCycle = Math.floorMod(shiftedDays, DAYS_PER_400_YEARS);
-        int yearOfCycle = (dayOfCycle - dayOfCycle / 1460 + dayOfCycle / 36_524 - dayOfCycle / 146_096) / 365;
-        int dayOfYear = dayOfCycle - (365 * yearOfCycle + yearOfCycle / 4 - yearOfCycle / 100);
-        int monthFromMarch = (5 * dayOfYear + 2) / 153;
-        int year = 2000 + 400 * Math.floorDiv(shiftedDays, DAYS_PER_400_YEARS) + yearOfCycle + monthFromMarch / 10;
+        // Counting in quarter days makes a century and a year whole numbers of them.
+        long quarterDays = 4 * (days - MARCH_FIRST_DAY) + 3;
+        long centuries = Math.floorDiv(quarterDays, DAYS_PER_400_YEARS);
+        int quarterDayOfCentury = (int) (quarterDays - centuries * DAYS_PER_400_YEARS) | 3;
+        int yearOfCentury = quarterDayOfCentury / DAYS_PER_4_YEARS;
+        int dayOfYear = (quarterDayOfCentury - yearOfCentury * DAYS_PER_4_YEARS) >> 2;
+        int monthAndDay = MONTHS_AND_DAYS[dayOfYear];
+        int year = 2000 + 100 * (int) centuries + yearOfCentury + ((JANUARY_FIRST_DAY - 1 - dayOfYear) >>> 31);
         int yearOfEra = year > 0 ? year : 1 - year;
-        int end = writeDigits(output, offset, yearOfEra / 100, yearOfEra < 10_000 ? 2 : countDigits(yearOfEra / 100));
-        return writeTriple(
-                output,
-                end,
-                '-',
-                yearOfEra % 100,
-                (monthFromMarch + 2) % 12 + 1L,
-                dayOfYear - (153 * monthFromMarch + 2) / 5 + 1L);
+        int end = yearOfEra < 10_000
+                ? writePair(output, offset, yearOfEra / 100)
+                : writeLong(output, offset, yearOfEra / 100);
+        return writeTriple(output, end, '-', yearOfEra % 100, monthAndDay >> Byte.SIZE, monthAndDay & 0xFF);
     }
 
     private static int writeEra(byte[] output, int offset, long days) {
@@ -182,9 +209,13 @@ public final class AsciiWriter {
 
     private static int writeField(byte[] output, int offset, char separator, int twoDigitValue) {
         output[offset] = (byte) separator;
-        output[offset + 1] = DIGIT_PAIRS[2 * twoDigitValue];
-        output[offset + 2] = DIGIT_PAIRS[2 * twoDigitValue + 1];
-        return offset + 3;
+        return writePair(output, offset + 1, twoDigitValue);
+    }
+
+    private static int writePair(byte[] output, int offset, int twoDigitValue) {
+        output[offset] = DIGIT_PAIRS[2 * twoDigitValue];
+        output[offset + 1] = DIGIT_PAIRS[2 * twoDigitValue + 1];
+        return offset + 2;
     }
 
     /** Writes {@code value} padded with zeros, and overwrites up to seven bytes after it. */

@@ -53,6 +53,17 @@ class AsciiWriterTest {
         }
     }
 
+    @Test
+    void omitsTheTrailingZerosOfAFraction() {
+        for (long fraction : new long[] {1, 10, 100, 1000, 10_000, 100_000, 102_030, 999_999}) {
+            assertThat(readText(AsciiWriter.writeTime(buffer, OFFSET, fraction)))
+                    .isEqualTo("00:00:0"
+                            + BigDecimal.valueOf(fraction, 6)
+                                    .stripTrailingZeros()
+                                    .toPlainString());
+        }
+    }
+
     private String readText(int endOffset) {
         return new String(buffer, OFFSET, endOffset - OFFSET, US_ASCII);
     }

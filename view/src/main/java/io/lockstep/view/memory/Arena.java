@@ -2,16 +2,14 @@ package io.lockstep.view.memory;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.NativeMemory;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.Reference;
-import java.util.Arrays;
 
 /**
  * Allocates variable-size blocks in native memory. Thread-safe. Any thread may read a block until it
  * is freed or the arena becomes unreachable.
  *
  * <p>A block is named by a positive <em>handle</em>: its address, a multiple of eight, in the low 48 bits and its
- * length above. So a reader can fetch all its cache lines at once, and freeing it touches none of them.
+ * length above. Bit 1 names its pool, and bit 0 is the caller's. So a reader can fetch all its cache lines at once, and freeing it touches none of them.
  */
 public final class Arena {
     private static final int ADDRESS_BITS = 48;
@@ -21,27 +19,27 @@ public final class Arena {
 
     private static final int HEADER_BYTES = RegionAllocator.HEADER_BYTES + Integer.BYTES;
     private static final int CACHE_LINE_BYTES = 64;
-    private static final int MAX_RECENT_REGIONS_PER_BIN = 128;
-    private static final int RECENT_BYTES_PER_SLAB_DIVISOR = 8;
+    private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - Long.BYTES;
+    private static final long IS_BULK = 2;
 
-    private final RegionAllocator regions;
+    /** Each pool has its own slabs. Blocks that are close together share TLB entries, which makes their cache misses cheaper. */
+    public enum Pool {
+        /** What almost every read needs: slots, directories, buckets and the chunks of one-column indexes. */
+        COMPACT,
+        BULK
+    }
 
-    /** Stacks of freed regions by bin. Reusing one needs no coalescing, and it is often still in the CPU cache. */
-    private final LongArrayList[] recentRegions = new LongArrayList[RegionAllocator.getBin(MAX_HANDLE_LENGTH) + 1];
-
-    private final int maxRecentBytes;
-    private int recentBytes;
-    private long allocatedBytes;
+    private final RegionCache compactRegions;
+    private final RegionCache bulkRegions;
 
     /** Creates an arena that grows by {@code slabBytes}, a power of two. A larger block gets a slab of its own. */
     public Arena(int slabBytes) {
-        regions = new RegionAllocator(slabBytes);
-        maxRecentBytes = slabBytes / RECENT_BYTES_PER_SLAB_DIVISOR;
-        Arrays.setAll(recentRegions, _ -> new LongArrayList());
+        compactRegions = new RegionCache(slabBytes);
+        bulkRegions = new RegionCache(slabBytes);
     }
 
     public static long getAddress(long handle) {
-        return handle & ((1L << ADDRESS_BITS) - 1);
+        return handle & ADDRESS_MASK;
     }
 
     public static int getLength(long handle) {
@@ -64,14 +62,30 @@ public final class Arena {
         return sum;
     }
 
-    /** Appends the first {@code length} bytes of a block to {@code target}. */
-    public void copyTo(long handle, int length, ByteWriter target) {
+    /** Like {@link #prefetch} for 192 bytes of a block that is not empty, with no branch to mispredict. */
+    public static int prefetchSmall(long handle) {
+        long address = getAddress(handle);
+        int lastOffset = (int) (handle >>> ADDRESS_BITS) - 1;
+        return NativeMemory.getByte(address)
+                + NativeMemory.getByte(address + Math.min(lastOffset, CACHE_LINE_BYTES))
+                + NativeMemory.getByte(address + Math.min(lastOffset, 2 * CACHE_LINE_BYTES))
+                + NativeMemory.getByte(address + Math.min(lastOffset, 3 * CACHE_LINE_BYTES));
+    }
+
+    /** Copies at most {@code maxBytes} of a block, and returns their count. */
+    public int copyPrefix(long handle, int maxBytes, byte[] target, int offset) {
         try {
-            NativeMemory.copyToArray(getAddress(handle), target.reserve(length), target.size(), length);
-            target.setSize(target.size() + length);
+            int length = Math.min(getLength(handle), maxBytes);
+            NativeMemory.copyToArray(getAddress(handle), target, offset, length);
+            return length;
         } finally {
             Reference.reachabilityFence(this);
         }
+    }
+
+    /** Appends the first {@code length} bytes of a block to {@code target}. */
+    public void copyTo(long handle, int length, ByteWriter target) {
+        target.setSize(target.size() + copyPrefix(handle, length, target.reserve(length), target.size()));
     }
 
     public byte[] copyBlock(long handle) {
@@ -80,69 +94,62 @@ public final class Arena {
         return block.array();
     }
 
-    public long getAllocatedBytes() {
-        return allocatedBytes;
-    }
-
-    /** Returns the total size of the slabs. */
-    public long getReservedBytes() {
-        return regions.getReservedBytes();
-    }
-
-    /** Copies a range of {@code source} into a new block and returns its handle. */
-    public long allocate(byte[] source, int offset, int length) {
-        long handle = allocate(length);
-        NativeMemory.copyFromArray(source, offset, getAddress(handle), length);
-        return handle;
-    }
-
-    /** Returns the handle of a new block with undefined content. */
-    public synchronized long allocate(int length) {
-        int size = getRegionSize(length);
-        int bin = RegionAllocator.getBin(size);
-        long region;
-        if (bin < recentRegions.length && !recentRegions[bin].isEmpty()) {
-            region = recentRegions[bin].removeLong(recentRegions[bin].size() - 1);
-            recentBytes -= size;
-        } else {
-            region = regions.allocate(size);
-        }
-        allocatedBytes += size;
-        if (length >= MAX_HANDLE_LENGTH) {
-            NativeMemory.setInt(region + RegionAllocator.HEADER_BYTES, length);
-        }
-        return ((long) Math.min(length, MAX_HANDLE_LENGTH) << ADDRESS_BITS) | (region + HEADER_BYTES);
-    }
-
-    /** Frees a block that no reader can reach. */
-    public synchronized void free(long handle) {
-        int size = getRegionSize(getLength(handle));
-        int bin = RegionAllocator.getBin(size);
-        long region = getAddress(handle) - HEADER_BYTES;
-        allocatedBytes -= size;
-        if (bin >= recentRegions.length || recentRegions[bin].size() == MAX_RECENT_REGIONS_PER_BIN) {
-            regions.free(region);
-        } else {
-            recentRegions[bin].add(region);
-            recentBytes += size;
-        }
-        // Recent regions keep their slabs reserved, so a shrinking arena retains fewer.
-        if (recentBytes > Math.min(maxRecentBytes, allocatedBytes / RECENT_BYTES_PER_SLAB_DIVISOR)) {
-            freeRecentRegions();
-        }
-    }
-
     /** Returns the memory that a block of {@code length} bytes occupies. */
     public static int getRegionSize(int length) {
         return RegionAllocator.roundUpToBin(length + HEADER_BYTES);
     }
 
-    private void freeRecentRegions() {
-        for (LongArrayList stack : recentRegions) {
-            while (!stack.isEmpty()) {
-                regions.free(stack.popLong());
+    public long getAllocatedBytes() {
+        return compactRegions.getAllocatedBytes() + bulkRegions.getAllocatedBytes();
+    }
+
+    /** Returns the total size of the slabs. */
+    public long getReservedBytes() {
+        return compactRegions.getReservedBytes() + bulkRegions.getReservedBytes();
+    }
+
+    /** Copies a range of {@code source} into a new block and returns its handle. */
+    public long allocate(Pool pool, byte[] source, int offset, int length) {
+        long handle = allocate(pool, length);
+        NativeMemory.copyFromArray(source, offset, getAddress(handle), length);
+        return handle;
+    }
+
+    /** Returns the handle of a new block with undefined content. */
+    public synchronized long allocate(Pool pool, int length) {
+        return createHandle(pool, length);
+    }
+
+    /** Copies {@code count} ranges of {@code source}, each between two consecutive {@code offsets}, and returns their handles. */
+    public long[] allocateAll(Pool pool, byte[] source, int[] offsets, int count) {
+        long[] handles = new long[count];
+        synchronized (this) {
+            for (int i = 0; i < count; i++) {
+                handles[i] = createHandle(pool, offsets[i + 1] - offsets[i]);
             }
         }
-        recentBytes = 0;
+
+        for (int i = 0; i < count; i++) {
+            NativeMemory.copyFromArray(source, offsets[i], getAddress(handles[i]), offsets[i + 1] - offsets[i]);
+        }
+        return handles;
+    }
+
+    /** Frees blocks that no reader can reach. */
+    public synchronized void freeAll(long[] handles, int from, int to) {
+        for (int i = from; i < to; i++) {
+            RegionCache regions = (handles[i] & IS_BULK) != 0 ? bulkRegions : compactRegions;
+            regions.free(getAddress(handles[i]) - HEADER_BYTES, getRegionSize(getLength(handles[i])));
+        }
+    }
+
+    private long createHandle(Pool pool, int length) {
+        long region = (pool == Pool.BULK ? bulkRegions : compactRegions).allocate(getRegionSize(length));
+        if (length >= MAX_HANDLE_LENGTH) {
+            NativeMemory.setInt(region + RegionAllocator.HEADER_BYTES, length);
+        }
+        return ((long) Math.min(length, MAX_HANDLE_LENGTH) << ADDRESS_BITS)
+                | (region + HEADER_BYTES)
+                | (pool == Pool.BULK ? IS_BULK : 0);
     }
 }

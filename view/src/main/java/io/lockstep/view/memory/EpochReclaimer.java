@@ -70,9 +70,7 @@ public final class EpochReclaimer {
         }
         int end = (int) (unreachableCount - freedCount);
         int start = Math.max(0, end - Math.max(MIN_FREES_PER_CALL, end / BACKLOG_DIVISOR));
-        for (int i = start; i < end; i++) {
-            arena.free(retiredHandles.getLong(i));
-        }
+        arena.freeAll(retiredHandles.elements(), start, end);
         retiredHandles.removeElements(start, end);
         freedCount += end - start;
         while (!deferredTasks.isEmpty() && deferredTasks.getFirst().epoch() < oldestEpoch) {

@@ -52,7 +52,7 @@ final class PageScanner {
     Page scan(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         remainingOffset = request.offset();
         remainingLimit = request.limit();
-        rowEncoder.setContext(Objects.requireNonNullElse(request.context(), PortableContext.NONE));
+        rowEncoder.startRead(program, Objects.requireNonNullElse(request.context(), PortableContext.NONE));
         rowCount = 0;
         entryCount = 0;
         entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : MAX_PAGE_ENTRIES;
@@ -64,7 +64,6 @@ final class PageScanner {
     private @Nullable ReadRequest scanRows(
             ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse(), cut);
-        rowEncoder.reset(program);
         while (true) {
             boolean hasMore = fillBatch(program);
             batch.joinLookups(program, tables, cut);
@@ -72,14 +71,13 @@ final class PageScanner {
                 return null;
             }
 
-            for (int row = 0; row < batch.size(); row++) {
-                if (!writeCopies(program, row, output)) {
-                    return continueAt(tables, request, cut, batch.copyEntryKey(row), true);
-                }
-                if (remainingLimit == 0) {
-                    checkErrorsThroughRow(tables, request, cut, row);
-                    return null;
-                }
+            int lastRow = writeBatch(program, output);
+            if (remainingLimit == 0) {
+                checkErrorsThroughRow(tables, request, cut, lastRow);
+                return null;
+            }
+            if (lastRow < batch.size()) {
+                return continueAt(tables, request, cut, batch.copyEntryKey(lastRow), true);
             }
             if (!hasMore) {
                 checkErrors(tables, request.from(), request.to(), cut);
@@ -114,6 +112,16 @@ final class PageScanner {
             }
         }
         return true;
+    }
+
+    /** Returns the row at which the limit was reached or the page became full, or else the size of the batch. */
+    private int writeBatch(ReadProgram program, ByteWriter output) {
+        int row = 0;
+        while (row < batch.size() && writeCopies(program, row, output) && remainingLimit > 0) {
+            row++;
+        }
+        rowEncoder.flush(program, output);
+        return row;
     }
 
     /** Returns false if the page is full. {@link #remainingOffset} is then the number of copies already consumed. */

@@ -1,6 +1,5 @@
 package io.lockstep.view.read;
 
-import com.google.common.collect.Lists;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
@@ -10,12 +9,15 @@ import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.table.LookupTable;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ final class ReadProgram {
     record Join(int source, int member, boolean isInner) {}
 
     /** A search by {@code keyFields} in the table that holds lookup {@code lookupIndex}. */
-    record Probe(int lookupIndex, int memberCount, Field[] keyFields, Join[] joins) {}
+    record Probe(int lookupIndex, Field[] keyFields, Join[] joins) {}
 
     /** An expression over the combined row, of which it needs {@code inputColumns}, found at {@code inputFields}. */
     record Computation(Evaluator evaluator, int[] inputColumns, Field[] inputFields) {}
@@ -40,10 +42,7 @@ final class ReadProgram {
      * the computation is needed only if the field is null.
      */
     record Segment(
-            int firstColumn,
-            int fieldCount,
-            @Nullable Field start,
-            @Nullable Computation computation) {}
+            int fieldCount, @Nullable Field start, @Nullable Computation computation) {}
 
     final RowEncoding encoding;
     final int columnCount;
@@ -57,7 +56,14 @@ final class ReadProgram {
     /** Stands in for the row of any lookup that has no match. */
     final byte[] nullRow;
 
-    final @Nullable WireEncoder wireEncoder;
+    /** Empty unless the encoding is {@link RowEncoding.DataRows}. */
+    final ColumnEncoder[] columnEncoders;
+
+    final boolean hasComputedColumns;
+
+    /** The most result columns that one stored field fills. */
+    final int maxFieldCopies;
+
     final Segment[] segments;
     private final IndexLayout layout;
 
@@ -75,10 +81,12 @@ final class ReadProgram {
         stages = compileStages(listNeededLookups(
                 Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs)));
         nullRow = RowCodec.encode(new Object[combinedWidth - layout.spineColumnCount() + 1]);
-        wireEncoder = encoding instanceof RowEncoding.DataRows dataRows
-                ? new WireEncoder(Lists.transform(outputs, Expression::type), dataRows)
-                : null;
         segments = compileSegments(outputs);
+        maxFieldCopies = countMaxFieldCopies(segments);
+        hasComputedColumns = Arrays.stream(segments).anyMatch(segment -> segment.computation() != null);
+        columnEncoders = encoding instanceof RowEncoding.DataRows dataRows
+                ? compileEncoders(outputs, dataRows)
+                : new ColumnEncoder[0];
     }
 
     private List<Integer> listNeededLookups(BitSet neededColumns) {
@@ -119,12 +127,32 @@ final class ReadProgram {
             if (joins.length > 0) {
                 probesByDepth
                         .computeIfAbsent(depth, _ -> new ArrayList<>())
-                        .add(new Probe(group.getFirst(), group.size(), keyFields, joins));
+                        .add(new Probe(group.getFirst(), keyFields, joins));
             }
         }
         return probesByDepth.values().stream()
                 .map(probes -> probes.toArray(Probe[]::new))
                 .toArray(Probe[][]::new);
+    }
+
+    private static int countMaxFieldCopies(Segment[] segments) {
+        Map<Field, Integer> copyCounts = new HashMap<>();
+        for (Segment segment : segments) {
+            Field start = segment.start();
+            for (int i = 0; start != null && i < segment.fieldCount(); i++) {
+                copyCounts.merge(new Field(start.source(), start.index() + i), 1, Integer::sum);
+            }
+        }
+        return copyCounts.values().stream().reduce(1, Math::max);
+    }
+
+    private static ColumnEncoder[] compileEncoders(List<Expression> outputs, RowEncoding.DataRows encoding) {
+        ZoneId zone = ZoneId.of(encoding.timeZoneId()).normalized();
+        return IntStream.range(0, outputs.size())
+                .mapToObj(i -> encoding.isBinary().get(i)
+                        ? ColumnEncoder.ofBinary(outputs.get(i).type())
+                        : ColumnEncoder.ofText(outputs.get(i).type(), zone))
+                .toArray(ColumnEncoder[]::new);
     }
 
     private Segment[] compileSegments(List<Expression> outputs) {
@@ -133,20 +161,19 @@ final class ReadProgram {
         for (int end = 1; end <= outputs.size(); end++) {
             if (end == outputs.size()
                     || !areConsecutive(findField(outputs.get(end - 1)), findField(outputs.get(end)))) {
-                compiled.add(compileSegment(first, outputs.get(first), end - first));
+                compiled.add(compileSegment(outputs.get(first), end - first));
                 first = end;
             }
         }
         return compiled.toArray(Segment[]::new);
     }
 
-    private Segment compileSegment(int firstColumn, Expression first, int fieldCount) {
+    private Segment compileSegment(Expression first, int fieldCount) {
         if (first instanceof Expression.Column) {
-            return new Segment(firstColumn, fieldCount, findField(first), null);
+            return new Segment(fieldCount, findField(first), null);
         }
 
         return new Segment(
-                firstColumn,
                 fieldCount,
                 first instanceof Expression.Coalesce coalesce
                         ? findField(coalesce.operands().getFirst())

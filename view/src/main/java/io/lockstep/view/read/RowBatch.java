@@ -1,7 +1,5 @@
 package io.lockstep.view.read;
 
-import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.read.ReadProgram.Probe;
@@ -10,6 +8,7 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LookupBatch;
 import io.lockstep.view.table.RowCursor;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A few spine rows and their lookup rows, as offsets into the buffer of a {@link BlockAccess}. */
@@ -19,21 +18,22 @@ final class RowBatch {
     /** A batch of very wide spine rows ends early. */
     private static final int MAX_SPINE_BYTES = 256 << 10;
 
-    private static final int NULL_KEY = -1;
-
-    /** The keys of one {@link Probe}, and the index of each row's key among them. */
-    private record ProbeKeys(LookupBatch lookups, int[] keyIndexes) {}
+    private static final int[] ALL_ROWS = IntStream.range(0, CAPACITY).toArray();
 
     private final BlockAccess access;
     private final int[] keyStarts = new int[CAPACITY];
     private final int[] rowEnds = new int[CAPACITY];
     private final long[] weights = new long[CAPACITY];
-    private ProbeKeys[] probeKeys = {};
+    private final int[] keyOffsets = new int[CAPACITY];
+
+    /** One for each {@link Probe} of a stage. */
+    private LookupBatch[] lookups = {};
 
     /** Indexed by {@code source * CAPACITY + row}. */
     private int[] rowOffsets = {};
 
     private int size;
+    private int joinedBytes;
 
     RowBatch(BlockAccess access) {
         this.access = access;
@@ -43,8 +43,8 @@ final class RowBatch {
         size = 0;
         if (rowOffsets.length < program.sourceCount * CAPACITY) {
             rowOffsets = new int[program.sourceCount * CAPACITY];
-            probeKeys = new ProbeKeys[program.sourceCount - 1];
-            Arrays.setAll(probeKeys, _ -> new ProbeKeys(new LookupBatch(access, CAPACITY), new int[CAPACITY]));
+            lookups = new LookupBatch[program.sourceCount - 1];
+            Arrays.setAll(lookups, _ -> new LookupBatch(access, CAPACITY));
         }
     }
 
@@ -63,6 +63,26 @@ final class RowBatch {
 
     int getFieldOffset(Field field, int row) {
         return RowCodec.skipFields(access.getBytes(), rowOffsets[field.source() * CAPACITY + row], field.index());
+    }
+
+    /** Sets the first {@code count} {@code offsets} to those of a field in the given {@code rows}. */
+    void locateFields(Field field, int[] rows, int count, int[] offsets) {
+        byte[] bytes = access.getBytes();
+        int[] starts = rowOffsets;
+        int base = field.source() * CAPACITY;
+        for (int i = 0; i < count; i++) {
+            offsets[i] = starts[base + rows[i]];
+        }
+        for (int skipped = 0; skipped < field.index(); skipped++) {
+            for (int i = 0; i < count; i++) {
+                offsets[i] = RowCodec.skipField(bytes, offsets[i]);
+            }
+        }
+    }
+
+    /** Removes what was appended to the buffer after {@link #joinLookups}. */
+    void releaseComputedFields() {
+        access.truncate(joinedBytes);
     }
 
     @Nullable
@@ -91,60 +111,48 @@ final class RowBatch {
         int nullRowOffset = access.appendBytes(program.nullRow);
         for (Probe[] stage : program.stages) {
             for (int i = 0; i < stage.length; i++) {
-                probeKeys[i].lookups().reset(stage[i].memberCount(), nullRowOffset);
-                addKeys(stage[i].keyFields(), probeKeys[i]);
+                addKeys(stage[i].keyFields(), lookups[i]);
             }
             for (int i = 0; i < stage.length; i++) {
-                probeKeys[i].lookups().loadSlots(tables.getLookup(stage[i].lookupIndex()));
+                lookups[i].loadSlots(tables.getLookup(stage[i].lookupIndex()));
             }
             for (int i = 0; i < stage.length; i++) {
-                probeKeys[i].lookups().prefetchBuckets();
+                lookups[i].prefetchBuckets();
             }
             for (int i = 0; i < stage.length; i++) {
-                probeKeys[i].lookups().findRows(tables.getLookup(stage[i].lookupIndex()), cut);
+                lookups[i].findRows(tables.getLookup(stage[i].lookupIndex()), cut, nullRowOffset);
                 for (ReadProgram.Join join : stage[i].joins()) {
-                    assignRows(join, probeKeys[i], nullRowOffset);
+                    assignRows(join, lookups[i], nullRowOffset);
                 }
             }
         }
+        joinedBytes = access.getSize();
     }
 
-    private void addKeys(Field[] keyFields, ProbeKeys keys) {
-        for (int row = 0; row < size; row++) {
-            long packedKey = keyFields.length == 1 ? packInteger(getFieldOffset(keyFields[0], row)) : 0;
-            keys.keyIndexes()[row] = packedKey != 0
-                    ? keys.lookups().addPackedKey(packedKey)
-                    : addLongKey(keyFields, row, keys.lookups());
-        }
-    }
-
-    private long packInteger(int offset) {
-        byte[] bytes = access.getBytes();
-        return RowCodec.isLong(bytes, offset) ? KeyCodec.packLong(RowCodec.readLong(bytes, offset)) : 0;
-    }
-
-    private int addLongKey(Field[] keyFields, int row, LookupBatch lookups) {
-        ByteWriter key = lookups.getKeyWriter();
-        int keyStart = key.size();
-        for (Field field : keyFields) {
-            Object value = readValue(field, row);
-            if (value == null) {
-                key.setSize(keyStart);
-                return NULL_KEY;
+    private void addKeys(Field[] keyFields, LookupBatch keys) {
+        if (keyFields.length == 1) {
+            locateFields(keyFields[0], ALL_ROWS, size, keyOffsets);
+            if (keys.trySetIntegerKeys(keyOffsets, size)) {
+                return;
             }
-            KeyCodec.writeValue(key, value);
         }
-        return lookups.addWrittenKey();
+        keys.clearKeys();
+        @Nullable Object[] values = new Object[keyFields.length];
+        for (int row = 0; row < size; row++) {
+            for (int i = 0; i < values.length; i++) {
+                values[i] = readValue(keyFields[i], row);
+            }
+            keys.addKey(values);
+        }
     }
 
-    private void assignRows(ReadProgram.Join join, ProbeKeys keys, int nullRowOffset) {
+    private void assignRows(ReadProgram.Join join, LookupBatch keys, int nullRowOffset) {
         int base = join.source() * CAPACITY;
-        for (int row = 0; row < size; row++) {
-            int keyIndex = keys.keyIndexes()[row];
-            int offset = keyIndex == NULL_KEY ? nullRowOffset : keys.lookups().getRowOffset(keyIndex, join.member());
-            rowOffsets[base + row] = offset;
-            if (join.isInner() && offset == nullRowOffset) {
-                weights[row] = 0;
+        if (keys.copyRowOffsets(join.member(), rowOffsets, base) == nullRowOffset && join.isInner()) {
+            for (int row = 0; row < size; row++) {
+                if (rowOffsets[base + row] == nullRowOffset) {
+                    weights[row] = 0;
+                }
             }
         }
     }

@@ -12,63 +12,101 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.table.BlockAccess;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows of a {@link RowBatch} in the {@link RowEncoding} of a program. */
 final class RowEncoder {
-    private static final int FOLLOWS_PREVIOUS_FIELD = -1;
 
     /** A page must fit in one message, even as hexadecimal text. */
     private static final int MAX_COMPUTED_BYTES = 48 << 20;
 
+    /** Rows that might be wider are not queued, because the scanner sees their size only once they are written. */
+    private static final int MAX_QUEUED_ROW_BYTES = 64 << 10;
+
     private final BlockAccess access;
     private final RowBatch batch;
+    private final DataRowBatch dataRows = new DataRowBatch();
+    private final int[] queuedRows = new int[RowBatch.CAPACITY];
     private final ByteWriter storedRow = new ByteWriter();
     private final ByteWriter scratch = new ByteWriter();
     private EvaluationContext context = PortableContext.NONE;
     private long computedBytes;
-    private int[] fieldOffsets = {};
+    private int queuedCount;
+
+    /** The fields of the computed segments, indexed by {@code segment * RowBatch.CAPACITY} plus the index in the queue. */
+    private int[] computedOffsets = {};
 
     RowEncoder(BlockAccess access, RowBatch batch) {
         this.access = access;
         this.batch = batch;
     }
 
-    void setContext(EvaluationContext value) {
-        context = value;
+    void startRead(ReadProgram program, EvaluationContext readContext) {
+        context = readContext;
+        queuedCount = 0;
+        if (program.hasComputedColumns) {
+            computedOffsets = Ints.ensureCapacity(computedOffsets, program.segments.length * RowBatch.CAPACITY, 0);
+        }
     }
 
-    /** Precedes the rows of each read. */
-    void reset(ReadProgram program) {
-        fieldOffsets = Ints.ensureCapacity(fieldOffsets, program.columnCount, 0);
-        Arrays.fill(fieldOffsets, 0, program.columnCount, FOLLOWS_PREVIOUS_FIELD);
-    }
-
-    /** Appends a row, and returns false if the encoding omits it. */
+    /** Appends a row, at the latest in {@link #flush}. Returns false if the encoding omits it. */
     boolean writeRow(ReadProgram program, int row, ByteWriter output) {
-        computedBytes = 0;
-        int computedStart = access.getSize();
-        for (ReadProgram.Segment segment : program.segments) {
-            fieldOffsets[segment.firstColumn()] = locateSegment(program, segment, row);
+        if (!(program.encoding instanceof RowEncoding.DataRows)) {
+            return writeStoredRow(program, row, output);
         }
-        // The computed fields stay readable until the next row overwrites them.
-        access.truncate(computedStart);
-        if (program.wireEncoder == null) {
-            return writeStoredRow(program, output);
+        if (program.hasComputedColumns) {
+            computeColumns(program, row);
         }
-        program.wireEncoder.writeRow(access.getBytes(), fieldOffsets, output);
+        queuedRows[queuedCount++] = row;
+        if (queuedCount == RowBatch.CAPACITY
+                || (long) access.getSize() * program.maxFieldCopies > MAX_QUEUED_ROW_BYTES) {
+            flush(program, output);
+        }
         return true;
     }
 
-    private boolean writeStoredRow(ReadProgram program, ByteWriter output) {
+    /** Appends the queued rows. It must precede any change of the {@link RowBatch}. */
+    void flush(ReadProgram program, ByteWriter output) {
+        if (queuedCount == 0) {
+            return;
+        }
+        dataRows.start(queuedCount, program.columnCount);
+        int column = 0;
+        for (int i = 0; i < program.segments.length; i++) {
+            ReadProgram.Segment segment = program.segments[i];
+            if (segment.computation() == null) {
+                batch.locateFields(requireNonNull(segment.start()), queuedRows, queuedCount, dataRows.fieldOffsets);
+            } else {
+                System.arraycopy(computedOffsets, i * RowBatch.CAPACITY, dataRows.fieldOffsets, 0, queuedCount);
+            }
+            for (int end = column + segment.fieldCount(); column < end; column++) {
+                program.columnEncoders[column].write(dataRows, access.getBytes());
+            }
+        }
+        dataRows.finish(output);
+        queuedCount = 0;
+        batch.releaseComputedFields();
+    }
+
+    private void computeColumns(ReadProgram program, int row) {
+        computedBytes = 0;
+        for (int i = 0; i < program.segments.length; i++) {
+            if (program.segments[i].computation() != null) {
+                computedOffsets[i * RowBatch.CAPACITY + queuedCount] = locateSegment(program, program.segments[i], row);
+            }
+        }
+    }
+
+    private boolean writeStoredRow(ReadProgram program, int row, ByteWriter output) {
         storedRow.reset();
-        byte[] bytes = access.getBytes();
+        computedBytes = 0;
         for (ReadProgram.Segment segment : program.segments) {
-            int offset = fieldOffsets[segment.firstColumn()];
+            int offset = locateSegment(program, segment, row);
+            byte[] bytes = access.getBytes();
             storedRow.writeBytes(bytes, offset, RowCodec.skipFields(bytes, offset, segment.fieldCount()) - offset);
         }
+        batch.releaseComputedFields();
         if (program.encoding instanceof RowEncoding.RowHashes) {
             output.writeLong(hashStoredRow());
             return true;

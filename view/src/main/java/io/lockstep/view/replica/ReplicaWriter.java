@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** One step applies about this much, so that other work on the event loop waits about a millisecond. */
-    private static final int SLICE_BYTES = 48 << 10;
+    private static final int SLICE_BYTES = 24 << 10;
 
     /** A smaller backlog is not worth two thread switches. */
-    private static final int MIN_BATCH_BYTES = 2 * SLICE_BYTES;
+    private static final int MIN_BATCH_BYTES = 4 * SLICE_BYTES;
 
     private static final int VACUUM_SLICE_BLOCKS = 128;
 

@@ -87,6 +87,27 @@ public final class BlockAccess {
         }
     }
 
+    /** Fetches the first three or four cache lines of the resident blocks among the first {@code count} {@code slots}. */
+    void prefetchSmallBlocks(long[] slots, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += slots[i] > 0 ? Arena.prefetchSmall(slots[i]) : 0;
+        }
+        prefetchSink += sum;
+    }
+
+    /** Appends at most {@code maxBytes} of each block. Copy i lies between {@code offsets} i and i + 1, and is empty for an evicted block. */
+    void appendResidentBlocks(long[] slots, int count, int maxBytes, int[] offsets) {
+        byte[] bytes = buffer.reserve(count * maxBytes + PADDING_BYTES);
+        int size = buffer.size();
+        for (int i = 0; i < count; i++) {
+            offsets[i] = size;
+            size += slots[i] > 0 ? arena.copyPrefix(slots[i], maxBytes, bytes, size) : 0;
+        }
+        offsets[count] = size;
+        buffer.setSize(size);
+    }
+
     /** Appends at most {@code maxBytes} of block {@code id}, whose slot the reader has loaded, and returns its whole length. */
     int appendBlock(BlockTable table, int id, long slot, int maxBytes) {
         if (slot <= 0) {

@@ -29,41 +29,46 @@ abstract sealed class BlockCursor permits ChunkCursor, BucketCursor {
         block.setInt(Long.BYTES, value);
     }
 
-    final long getLastCut() {
+    static long getLastCut(byte[] bytes, int blockStart) {
         return (long) LONGS.get(bytes, blockStart);
+    }
+
+    final long getLastCut() {
+        return getLastCut(bytes, blockStart);
     }
 
     final int getHeaderValue() {
         return (int) INTS.get(bytes, blockStart + Long.BYTES);
     }
 
-    @SuppressWarnings("ReferenceEquality")
     final void setBlock(byte[] blockBytes, int start) {
-        // Storing a reference costs a collector barrier.
-        if (bytes != blockBytes) {
-            bytes = blockBytes;
-        }
+        bytes = blockBytes;
         blockStart = start;
     }
 
     final int readVarInt() {
-        int value = bytes[position];
+        return (int) readVarLong();
+    }
+
+    /** The uncommon case does not receive this cursor, which would keep a local one out of registers. */
+    final long readVarLong() {
+        int offset = position;
+        long value = bytes[offset];
+        position = offset + 1;
         if (value < 0) {
-            return (int) readVarLong();
+            value = decodeVarLong(bytes, offset);
+            position = offset + (Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7;
         }
-        position++;
         return value;
     }
 
-    final long readVarLong() {
-        int offset = position;
-        long next = bytes[offset++];
-        long value = next & 0x7F;
-        for (int shift = 7; next < 0; shift += 7) {
-            next = bytes[offset++];
-            value |= (next & 0x7F) << shift;
+    private static long decodeVarLong(byte[] bytes, int start) {
+        long value = 0;
+        for (int offset = start, shift = 0; ; offset++, shift += 7) {
+            value |= (bytes[offset] & 0x7FL) << shift;
+            if (bytes[offset] >= 0) {
+                return value;
+            }
         }
-        position = offset;
-        return value;
     }
 }

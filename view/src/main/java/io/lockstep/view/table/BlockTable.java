@@ -32,6 +32,7 @@ public final class BlockTable {
 
     private final EpochReclaimer reclaimer;
     private final Arena arena;
+    private final Arena.Pool pool;
     private final IntArrayList freeIds = new IntArrayList();
     private final BitSet removedIds = new BitSet();
     private final BitSet dirtyIds = new BitSet();
@@ -56,7 +57,8 @@ public final class BlockTable {
     private long dirtyBytes;
     private long replacedCapturedBytes;
 
-    BlockTable(EpochReclaimer reclaimer) {
+    BlockTable(EpochReclaimer reclaimer, Arena.Pool pool) {
+        this.pool = pool;
         this.reclaimer = reclaimer;
         this.arena = reclaimer.getArena();
         slots.set(allocateIndexBlock(INITIAL_CAPACITY * Long.BYTES));
@@ -145,7 +147,7 @@ public final class BlockTable {
     /** Returns the handle of new memory for the slots or the directory. */
     long allocateIndexBlock(int length) {
         indexBytes += Arena.getRegionSize(length);
-        return arena.allocate(length);
+        return arena.allocate(Arena.Pool.COMPACT, length);
     }
 
     /** Frees an index block after its readers, which include a running checkpoint if {@code mayBeCaptured}. */
@@ -169,8 +171,21 @@ public final class BlockTable {
 
     /** Publishes new content for a block that is resident or new. */
     void replace(int id, byte[] block, int offset, int length) {
+        publishHandle(id, arena.allocate(pool, block, offset, length));
+    }
+
+    /** Like {@link #replace} for {@code count} distinct blocks, whose contents lie between consecutive {@code offsets}. */
+    void replaceAll(int[] ids, byte[] contents, int[] offsets, int count) {
+        long[] handles = arena.allocateAll(pool, contents, offsets, count);
+        for (int i = 0; i < count; i++) {
+            publishHandle(ids[i], handles[i]);
+        }
+    }
+
+    private void publishHandle(int id, long handle) {
         long previous = getHandle(id);
-        setSlot(id, arena.allocate(block, offset, length));
+        int length = Arena.getLength(handle);
+        setSlot(id, handle);
         if (previous > 0) {
             retire(id, previous);
         }
@@ -195,7 +210,7 @@ public final class BlockTable {
     /** Makes a block resident, unless it has been loaded or changed since it was read from {@code diskId}. */
     void install(int id, long diskId, byte[] block) {
         if (id < idLimit && peekSlot(id) == -diskId) {
-            setSlot(id, arena.allocate(block, 0, block.length));
+            setSlot(id, arena.allocate(pool, block, 0, block.length));
             residentBytes += block.length;
         }
     }

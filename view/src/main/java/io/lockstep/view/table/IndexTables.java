@@ -16,11 +16,6 @@ import java.util.function.ToLongFunction;
 public final class IndexTables {
     private static final int FIRST_LOOKUP_INDEX = 3;
 
-    // Reads and writes fetch whole chunks. An index on one column is mostly read a row at a time, and one on several
-    // columns a page at a time. journal/view-layout.md has the measurements.
-    private static final int ROW_CHUNK_BYTES = 512;
-    private static final int PAGE_CHUNK_BYTES = 1536;
-
     /** Whether the replica answers reads. */
     public enum Availability {
         CATCHING_UP,
@@ -55,9 +50,9 @@ public final class IndexTables {
                 reclaimer,
                 missingBlocks,
                 manifests.get(0),
-                layout.keys().size() == 1 ? ROW_CHUNK_BYTES : PAGE_CHUNK_BYTES);
-        rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1), PAGE_CHUNK_BYTES);
-        partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2), PAGE_CHUNK_BYTES);
+                layout.keys().size() == 1 ? SortedTable.ChunkSize.FOR_ROWS : SortedTable.ChunkSize.FOR_PAGES);
+        rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1), SortedTable.ChunkSize.FOR_PAGES);
+        partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2), SortedTable.ChunkSize.FOR_PAGES);
         List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
         lookups = new LookupTable[layout.lookups().size()];
         for (List<Integer> group : LookupTable.groupLookups(layout)) {

@@ -5,6 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.math.IntMath;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up several keys of a {@link LookupTable} for one reader. Each of {@link #loadSlots}, {@link #prefetchBuckets}
@@ -19,19 +22,29 @@ public final class LookupBatch {
 
     private final BlockAccess access;
     private final BucketCursor record = new BucketCursor();
-    private final ByteWriter longKeys = new ByteWriter();
 
-    /** Keys of at most eight bytes, left-aligned. Zero selects a range of {@link #longKeys} instead. */
+    /** The distinct keys are either all results of {@link KeyCodec#packLong}, or all ranges of {@link #encodedKeys}. */
+    private boolean isPacked;
+
     private final long[] packedKeys;
-
-    private final int[] longKeyOffsets;
+    private final ByteWriter encodedKeys = new ByteWriter();
+    private final int[] encodedKeyOffsets;
     private final int[] hashes;
     private final long[] slots;
+    private final int[] bucketOffsets;
+
+    /** The index of each row's key, or {@link #nullKeyIndex} for a key that matches nothing. */
+    private final int[] keyIndexes;
+
+    private final int nullKeyIndex;
 
     /** The index of the last key by hash, to find repeated keys. An element may be left over from an earlier batch. */
     private final byte[] recentKeyIndexes = new byte[RECENT_KEY_COUNT];
 
+    /** Indexed by {@code keyIndex * memberCount + member}. */
     private int[] rowOffsets = {};
+
+    private int rowCount;
     private int keyCount;
     private int memberCount;
     private int absentRowOffset;
@@ -41,49 +54,72 @@ public final class LookupBatch {
         checkArgument(capacity <= Byte.MAX_VALUE, "capacity %s exceeds %s", capacity, Byte.MAX_VALUE);
         this.access = access;
         packedKeys = new long[capacity];
-        longKeyOffsets = new int[capacity + 1];
+        encodedKeyOffsets = new int[capacity + 1];
         hashes = new int[capacity];
         slots = new long[capacity];
+        bucketOffsets = new int[capacity + 1];
+        keyIndexes = new int[capacity];
+        nullKeyIndex = capacity;
     }
 
-    /** Starts a batch for a table of {@code members} lookups. {@link #getRowOffset} returns {@code absentOffset} for no row. */
-    public void reset(int members, int absentOffset) {
+    /** Takes the keys of {@code count} rows from the fields at {@code offsets}. Returns false if one is neither null nor a short integer. */
+    public boolean trySetIntegerKeys(int[] offsets, int count) {
+        byte[] bytes = access.getBytes();
+        long[] keys = packedKeys;
+        int[] keyHashes = hashes;
+        int[] indexes = keyIndexes;
+        byte[] recentIndexes = recentKeyIndexes;
+        int distinctCount = 0;
+        for (int row = 0; row < count; row++) {
+            long key = RowCodec.isLong(bytes, offsets[row])
+                    ? KeyCodec.packLong(RowCodec.readLong(bytes, offsets[row]))
+                    : 0;
+            int index = nullKeyIndex;
+            if (key != 0) {
+                int hash = Keys.hashPacked(key);
+                index = recentIndexes[hash & (RECENT_KEY_COUNT - 1)];
+                if (keys[index] != key || index >= distinctCount) {
+                    index = distinctCount++;
+                    recentIndexes[hash & (RECENT_KEY_COUNT - 1)] = (byte) index;
+                    keys[index] = key;
+                    keyHashes[index] = hash;
+                }
+            } else if (!RowCodec.isNull(bytes, offsets[row])) {
+                return false;
+            }
+            indexes[row] = index;
+        }
+        isPacked = true;
+        rowCount = count;
+        keyCount = distinctCount;
+        return true;
+    }
+
+    /** Precedes the calls of {@link #addKey}. */
+    public void clearKeys() {
+        isPacked = false;
+        rowCount = 0;
         keyCount = 0;
-        longKeys.reset();
-        memberCount = members;
-        absentRowOffset = absentOffset;
-        if (rowOffsets.length < members * slots.length) {
-            rowOffsets = new int[members * slots.length];
-        }
     }
 
-    /** Adds a result of {@link KeyCodec#packLong} and returns its index, which is usually the same for a repeated key. */
-    public int addPackedKey(long key) {
-        int hash = Keys.hashPacked(key);
-        int recentIndex = recentKeyIndexes[hash & (RECENT_KEY_COUNT - 1)];
-        if (packedKeys[recentIndex] == key && recentIndex < keyCount) {
-            return recentIndex;
+    /** Adds the key of the next row. It recognises only a repetition of the previous key. */
+    public void addKey(@Nullable Object[] values) {
+        int start = encodedKeyOffsets[keyCount];
+        encodedKeys.setSize(start);
+        for (Object value : values) {
+            if (value == null) {
+                keyIndexes[rowCount++] = nullKeyIndex;
+                return;
+            }
+            KeyCodec.writeValue(encodedKeys, value);
         }
-        recentKeyIndexes[hash & (RECENT_KEY_COUNT - 1)] = (byte) keyCount;
-        return finishKey(key, hash);
-    }
-
-    /** Returns where to append an encoded key before {@link #addWrittenKey}. */
-    public ByteWriter getKeyWriter() {
-        return longKeys;
-    }
-
-    /** Like {@link #addPackedKey}, for any key. It recognises only a repetition of the previous key. */
-    public int addWrittenKey() {
-        byte[] bytes = longKeys.array();
-        int start = longKeyOffsets[keyCount];
-        if (keyCount > 0
-                && packedKeys[keyCount - 1] == 0
-                && Keys.areEqual(bytes, longKeyOffsets[keyCount - 1], start, bytes, start, longKeys.size())) {
-            longKeys.setSize(start);
-            return keyCount - 1;
+        byte[] bytes = encodedKeys.array();
+        if (keyCount == 0
+                || !Keys.areEqual(bytes, encodedKeyOffsets[keyCount - 1], start, bytes, start, encodedKeys.size())) {
+            hashes[keyCount++] = Keys.hash(bytes, start, encodedKeys.size());
+            encodedKeyOffsets[keyCount] = encodedKeys.size();
         }
-        return finishKey(0, Keys.hash(bytes, start, longKeys.size()));
+        keyIndexes[rowCount++] = keyCount - 1;
     }
 
     public void loadSlots(LookupTable table) {
@@ -96,14 +132,18 @@ public final class LookupBatch {
     }
 
     public void prefetchBuckets() {
-        for (int i = 0; i < keyCount; i++) {
-            access.prefetch(slots[i], FIRST_COPY_BYTES);
-        }
+        access.prefetchSmallBlocks(slots, keyCount);
     }
 
-    /** Copies the rows that the keys have at {@code cut} into the buffer of the {@link BlockAccess}. */
-    public void findRows(LookupTable table, long cut) {
-        for (int i = 0; i < keyCount; i++) {
+    /** Appends the rows that the keys have at {@code cut} to the buffer. {@code absentOffset}, which is in the buffer, stands for no row. */
+    public void findRows(LookupTable table, long cut, int absentOffset) {
+        memberCount = table.memberCount;
+        absentRowOffset = absentOffset;
+        if (rowOffsets.length < (nullKeyIndex + 1) * memberCount) {
+            rowOffsets = new int[(nullKeyIndex + 1) * memberCount];
+        }
+        access.appendResidentBlocks(slots, keyCount, FIRST_COPY_BYTES, bucketOffsets);
+        for (int i = readCurrentBuckets(0, cut); i < keyCount; i = readCurrentBuckets(i + 1, cut)) {
             searchBucket(table, LookupTable.findBucket(hashes[i], bucketCount), slots[i], i, cut);
         }
         if (table.getBucketCount() != bucketCount) {
@@ -111,15 +151,31 @@ public final class LookupBatch {
         }
     }
 
-    public int getRowOffset(int keyIndex, int member) {
-        return rowOffsets[keyIndex * memberCount + member];
+    /** Stores the offset of each row's match in one member from {@code target[start]} on, and returns the lowest one. */
+    public int copyRowOffsets(int member, int[] target, int start) {
+        int[] offsets = rowOffsets;
+        int[] indexes = keyIndexes;
+        offsets[nullKeyIndex * memberCount + member] = absentRowOffset;
+        int lowestOffset = Integer.MAX_VALUE;
+        for (int row = 0; row < rowCount; row++) {
+            target[start + row] = offsets[indexes[row] * memberCount + member];
+            lowestOffset = Math.min(lowestOffset, target[start + row]);
+        }
+        return lowestOffset;
     }
 
-    private int finishKey(long packedKey, int hash) {
-        packedKeys[keyCount] = packedKey;
-        hashes[keyCount] = hash;
-        longKeyOffsets[keyCount + 1] = longKeys.size();
-        return keyCount++;
+    /** Reads the copied buckets from {@code firstKeyIndex} on. Returns the index of the first that needs more than its copy, or the key count. */
+    private int readCurrentBuckets(int firstKeyIndex, long cut) {
+        byte[] bytes = access.getBytes();
+        int[] starts = bucketOffsets;
+        for (int i = firstKeyIndex; i < keyCount; i++) {
+            if (starts[i] == starts[i + 1]
+                    || BlockCursor.getLastCut(bytes, starts[i]) > cut
+                    || !tryReadCurrentRows(bytes, starts[i], starts[i + 1], i)) {
+                return i;
+            }
+        }
+        return keyCount;
     }
 
     private void findMovedKeys(LookupTable table, long cut) {
@@ -139,33 +195,41 @@ public final class LookupBatch {
         int start = access.getSize();
         for (int maxBytes = FIRST_COPY_BYTES; ; maxBytes = IntMath.saturatedMultiply(maxBytes, COPY_GROWTH_FACTOR)) {
             int end = start + access.appendBlock(table.blocks, bucket, slot, maxBytes);
-            record.open(access.getBytes(), start);
-            int undoStart = record.getUndoStart();
-            if (undoStart <= access.getSize()) {
-                readCurrentRows(keyIndex, undoStart);
-                if (record.getLastCut() <= cut || tryUndoChanges(keyIndex, cut, undoStart, end)) {
-                    return;
-                }
+            if (tryReadCurrentRows(access.getBytes(), start, access.getSize(), keyIndex)
+                    && tryUndoChanges(keyIndex, cut, start, end)) {
+                return;
             }
             checkState(end > access.getSize(), "a record of bucket %s exceeds its length of %s", bucket, end - start);
             access.truncate(start);
         }
     }
 
-    private void readCurrentRows(int keyIndex, int undoStart) {
+    /** Returns false if the current rows extend beyond {@code copiedEnd}. */
+    private boolean tryReadCurrentRows(byte[] bytes, int start, int copiedEnd, int keyIndex) {
+        // A local cursor stays in registers.
+        var current = new BucketCursor();
+        current.open(bytes, start);
+        int undoStart = current.getUndoStart();
+        if (undoStart > copiedEnd) {
+            return false;
+        }
+        long packedKey = packedKeys[keyIndex];
         boolean isFound = false;
-        while (!isFound && record.nextRecord(undoStart)) {
-            isFound = hasKey(keyIndex);
+        while (!isFound && current.nextRecord(undoStart)) {
+            isFound = isKey(bytes, current.keyStart, current.keyEnd, packedKey, keyIndex);
         }
-        for (int member = 0; member < memberCount; member++) {
-            setRowOffset(keyIndex, member, isFound ? record.skipRow() : BucketCursor.ABSENT);
-        }
+        int member = 0;
+        do {
+            setRowOffset(keyIndex, member, isFound ? current.skipRow() : BucketCursor.ABSENT);
+        } while (++member < memberCount);
+        return true;
     }
 
     /** Returns false if the copied prefix of the bucket is too short. */
-    private boolean tryUndoChanges(int keyIndex, long cut, int undoStart, int end) {
+    private boolean tryUndoChanges(int keyIndex, long cut, int start, int end) {
         int copiedEnd = access.getSize();
-        record.moveBefore(undoStart);
+        record.open(access.getBytes(), start);
+        record.moveBefore(record.getUndoStart());
         while (record.nextRecord(copiedEnd == end ? end : copiedEnd - BucketCursor.MAX_RECORD_HEADER_BYTES)) {
             if (record.recordEnd > copiedEnd) {
                 return false;
@@ -173,7 +237,7 @@ public final class LookupBatch {
             if (record.readVarLong() <= cut) {
                 return true;
             }
-            if (hasKey(keyIndex)) {
+            if (isKey(record.bytes, record.keyStart, record.keyEnd, packedKeys[keyIndex], keyIndex)) {
                 setRowOffset(keyIndex, record.readVarInt(), record.skipRow());
             }
         }
@@ -181,11 +245,16 @@ public final class LookupBatch {
     }
 
     /** No encoded key is a prefix of another, so equal padded prefixes mean equal keys. */
-    private boolean hasKey(int keyIndex) {
-        long packedKey = packedKeys[keyIndex];
-        return packedKey != 0
-                ? Keys.getPrefix(record.bytes, record.keyStart, record.keyEnd) == packedKey
-                : record.hasKey(longKeys.array(), longKeyOffsets[keyIndex], longKeyOffsets[keyIndex + 1]);
+    private boolean isKey(byte[] bytes, int from, int to, long packedKey, int keyIndex) {
+        return isPacked
+                ? Keys.getPrefix(bytes, from, to) == packedKey
+                : Keys.areEqual(
+                        bytes,
+                        from,
+                        to,
+                        encodedKeys.array(),
+                        encodedKeyOffsets[keyIndex],
+                        encodedKeyOffsets[keyIndex + 1]);
     }
 
     private void setRowOffset(int keyIndex, int member, int offset) {

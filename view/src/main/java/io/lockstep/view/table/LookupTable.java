@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,6 +28,8 @@ public final class LookupTable extends VersionedTable {
 
     private static final int LONG_HISTORY_PRUNE_INTERVAL = 61;
 
+    final int memberCount;
+
     private final int[] membersByLookupIndex;
     private final BucketEditor editor;
     private final int[] locatedIds = new int[PREFETCH_BATCH_SIZE];
@@ -35,17 +38,18 @@ public final class LookupTable extends VersionedTable {
     private volatile int bucketCount;
 
     /** Restores a table whose members are the lookups {@code lookupIndexes}, ascending. */
-    public LookupTable(
+    LookupTable(
             EpochReclaimer reclaimer,
             Set<DiskBlock> missingBlocks,
             TableManifest manifest,
             List<Integer> lookupIndexes) {
-        super(reclaimer, missingBlocks, manifest.entryCount());
+        super(new BlockTable(reclaimer, Arena.Pool.COMPACT), missingBlocks, manifest.entryCount());
 
         membersByLookupIndex = IntStream.rangeClosed(0, lookupIndexes.getLast())
                 .map(lookupIndexes::indexOf)
                 .toArray();
-        editor = new BucketEditor(lookupIndexes.size());
+        memberCount = lookupIndexes.size();
+        editor = new BucketEditor(memberCount);
         for (long diskId : manifest.diskIds()) {
             blocks.addEvicted(diskId);
         }
@@ -103,6 +107,7 @@ public final class LookupTable extends VersionedTable {
             Lists.partition(changes, PREFETCH_BATCH_SIZE).forEach(this::applyBatch);
         }
         requestSplitSources();
+        stagedBlocks.publish();
         return pendingChanges.isEmpty();
     }
 
@@ -176,7 +181,7 @@ public final class LookupTable extends VersionedTable {
     }
 
     private void storeBucket(int id) {
-        blocks.replace(id, editor.getOutput().array(), 0, editor.getOutput().size());
+        stagedBlocks.replace(id, editor.getOutput());
     }
 
     private int getTargetBucketCount() {

@@ -3,6 +3,7 @@ package io.lockstep.view.table;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.DirectoryNode.Item;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,6 +18,20 @@ public final class SortedTable extends VersionedTable {
 
     /** A chunk is vacuumed when more than one in this many of its bytes are dead. Fewer stay until it is full. */
     private static final int DEAD_BYTES_DIVISOR = 4;
+
+    /** Reads and writes fetch whole chunks, so the best size depends on how much is read at once; see journal/view-layout.md. */
+    enum ChunkSize {
+        FOR_ROWS(512, Arena.Pool.COMPACT),
+        FOR_PAGES(1536, Arena.Pool.BULK);
+
+        private final int maxBytes;
+        private final Arena.Pool pool;
+
+        ChunkSize(int maxBytes, Arena.Pool pool) {
+            this.maxBytes = maxBytes;
+            this.pool = pool;
+        }
+    }
 
     final EmptyChunks emptyChunks = new EmptyChunks();
     final Directory directory;
@@ -33,10 +48,9 @@ public final class SortedTable extends VersionedTable {
     private List<RowChange> pendingChanges = new ArrayList<>();
     private int chunkCount;
 
-    public SortedTable(
-            EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest, int maxChunkBytes) {
-        super(reclaimer, missingBlocks, manifest.entryCount());
-        this.maxChunkBytes = maxChunkBytes;
+    SortedTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest, ChunkSize chunkSize) {
+        super(new BlockTable(reclaimer, chunkSize.pool), missingBlocks, manifest.entryCount());
+        maxChunkBytes = chunkSize.maxBytes;
         splitChunkBytes = maxChunkBytes * 7 / 8;
         List<Item> chunks = new ArrayList<>();
         ByteReader separators = new ByteReader(manifest.separators());
@@ -98,6 +112,7 @@ public final class SortedTable extends VersionedTable {
             }
             applyRun(ids[run], changes, runStarts[run], runStarts[run + 1]);
         }
+        stagedBlocks.publish();
         return pendingChanges.isEmpty();
     }
 
@@ -163,7 +178,7 @@ public final class SortedTable extends VersionedTable {
         if (chunk.size() == BlockCursor.HEADER_BYTES && chunkCount > 1) {
             replaceChunk(id, coveredKey, List.of());
         } else {
-            blocks.replace(id, chunk.array(), 0, chunk.size());
+            stagedBlocks.replace(id, chunk);
             trackDeadEntries(id, chunk);
         }
     }

@@ -3,7 +3,6 @@ package io.lockstep.view.table;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.Arena;
-import io.lockstep.view.memory.EpochReclaimer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,6 +15,7 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
     private static final int MAX_PREFETCH_BYTES = 2048;
 
     final BlockTable blocks;
+    final StagedBlocks stagedBlocks;
     Retention retention = Retention.from(0);
     long entryCount;
 
@@ -34,8 +34,9 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
     private int prefetchSink;
 
     /** The table adds the evicted blocks that the writer needs to {@code missingBlocks}. */
-    VersionedTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, long entryCount) {
-        this.blocks = new BlockTable(reclaimer);
+    VersionedTable(BlockTable blocks, Set<DiskBlock> missingBlocks, long entryCount) {
+        this.blocks = blocks;
+        this.stagedBlocks = new StagedBlocks(blocks);
         this.missingBlocks = missingBlocks;
         this.entryCount = entryCount;
     }
@@ -93,6 +94,7 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
 
     /** Replaces the content of {@code target} by a block, or requests the block and returns false if it is evicted. */
     final boolean copyBlock(int id, ByteWriter target) {
+        stagedBlocks.publishIfStaged(id);
         target.reset();
         DiskBlock evicted = blocks.copyResident(id, target);
         if (evicted != null) {
@@ -132,6 +134,7 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
                 isComplete = false;
             }
         }
+        stagedBlocks.publish();
         return isComplete && queue.isDue(cut);
     }
 }

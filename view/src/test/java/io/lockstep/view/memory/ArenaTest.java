@@ -21,11 +21,11 @@ class ArenaTest {
             if (step < 50_000 && blocks.size() < random.nextInt(2000)) {
                 byte[] content = new byte[random.nextInt(random.nextInt(100) == 0 ? 3 * SLAB_BYTES : 2000)];
                 random.nextBytes(content);
-                blocks.add(Map.entry(arena.allocate(content, 0, content.length), content));
+                blocks.add(Map.entry(arena.allocate(Arena.Pool.BULK, content, 0, content.length), content));
             } else if (!blocks.isEmpty()) {
                 Map.Entry<Long, byte[]> block = blocks.remove(random.nextInt(blocks.size()));
                 assertThat(arena.copyBlock(block.getKey())).isEqualTo(block.getValue());
-                arena.free(block.getKey());
+                arena.freeAll(new long[] {block.getKey()}, 0, 1);
             }
         }
         assertThat(arena.getAllocatedBytes()).isZero();
@@ -39,9 +39,9 @@ class ArenaTest {
         for (int length = 100; length <= content.length; length += 50) {
             for (int i = 0; i < addresses.length; i++) {
                 long previous = addresses[i];
-                addresses[i] = arena.allocate(content, 0, length);
+                addresses[i] = arena.allocate(Arena.Pool.BULK, content, 0, length);
                 if (previous != 0) {
-                    arena.free(previous);
+                    arena.freeAll(new long[] {previous}, 0, 1);
                 }
             }
         }
@@ -53,7 +53,7 @@ class ArenaTest {
         var reclaimer = new EpochReclaimer(arena);
         EpochReclaimer.Guard earlierReader = reclaimer.openGuard();
         earlierReader.enter();
-        reclaimer.retire(arena.allocate(new byte[100], 0, 100));
+        reclaimer.retire(arena.allocate(Arena.Pool.BULK, new byte[100], 0, 100));
         reclaimer.reclaim();
         assertThat(arena.getAllocatedBytes()).isPositive();
 

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 class ConcurrentLookupTest {
     private static final int TABLE_COUNT = 400;
     private static final int KEY_COUNT = 60;
-    private static final int NO_ROW = -1;
     private static final byte[] ROW = RowCodec.encode(new Object[] {1L});
 
     /** Small tables make it likely that a reader asks for a key while its bucket splits. */
@@ -48,11 +47,13 @@ class ConcurrentLookupTest {
         int missingCount = 0;
         for (long key = 1; key <= cut; key++) {
             access.reset(_ -> null);
-            lookups.reset(1, NO_ROW);
-            int keyIndex = lookups.addPackedKey(KeyCodec.packLong(key));
+            lookups.clearKeys();
+            lookups.addKey(new Object[] {key});
+            int noRow = access.appendBytes(new byte[1]);
+            int[] rowOffsets = new int[1];
             lookups.loadSlots(table);
-            lookups.findRows(table, cut);
-            if (lookups.getRowOffset(keyIndex, 0) == NO_ROW) {
+            lookups.findRows(table, cut, noRow);
+            if (lookups.copyRowOffsets(0, rowOffsets, 0) == noRow) {
                 missingCount++;
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.view.ViewModel;
+import io.lockstep.view.memory.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -68,7 +69,9 @@ class ConcurrentReadTest {
     private void overwriteFreeMemory() {
         byte[] zeros = new byte[2048];
         for (int length = 0; length < zeros.length; length += 32) {
-            replica.reclaimer.retire(replica.arena.allocate(zeros, 0, length));
+            for (Arena.Pool pool : Arena.Pool.values()) {
+                replica.reclaimer.retire(replica.arena.allocate(pool, zeros, 0, length));
+            }
         }
         replica.reclaimer.reclaim();
     }

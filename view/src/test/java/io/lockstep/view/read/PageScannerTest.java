@@ -11,9 +11,11 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.BinaryFormat;
@@ -26,10 +28,12 @@ import io.lockstep.storage.RowCodec;
 import io.lockstep.view.ViewModel;
 import io.lockstep.view.table.BlockTable;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +157,64 @@ class PageScannerTest {
                 .isEqualTo(TextFormat.format(value, type, zone));
         assertThat(message.readBytes(message.readInt())).isEqualTo(BinaryFormat.encode(value, type));
         assertThat(message.remaining()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dataRowsMatchModelWithNullsLongTextsAndComputedColumns(boolean isBinary) {
+        Random random = new Random(1);
+        var model = new ViewModel(1);
+        var replica = new TestTables(ViewModel.LAYOUT);
+        replica.applyCut(model.advanceCut(3000, 0.9));
+        List<SqlType> types = ViewModel.QUERY.types();
+        var shape = new ReadShape(
+                0,
+                Expressions.TRUE,
+                ViewModel.SHAPE.outputs(),
+                new RowEncoding.DataRows(Collections.nCopies(types.size(), isBinary), "UTC"));
+
+        for (int i = 0; i < 200; i++) {
+            ReadRequest request = ViewModel.drawRequest(random, ViewModel.START_CUT, true);
+            List<Object[]> rows = PackedRows.decode(model.computeRows(request, ViewModel.START_CUT));
+            assertThat(replica.read(shape, request)).isEqualTo(encodeDataRows(rows, types, isBinary));
+        }
+    }
+
+    @Test
+    void writesRowsThatAreWiderThanABatch() {
+        var replica = new TestTables(createLayout(SqlType.TEXT));
+        List<Object[]> rows = IntStream.range(0, 20)
+                .mapToObj(power -> new Object[] {"x".repeat(1 << power)})
+                .toList();
+        rows.forEach(row -> insertRow(replica, row[0], 1));
+        var shape = new ReadShape(0, List.of(0), new RowEncoding.DataRows(List.of(false), "UTC"));
+
+        assertThat(replica.read(shape, ReadRequest.ofPartition(0, 1)))
+                .isEqualTo(encodeDataRows(rows, List.of(SqlType.TEXT), false));
+    }
+
+    private static byte[] encodeDataRows(List<Object[]> rows, List<SqlType> types, boolean isBinary) {
+        var messages = new ByteWriter();
+        for (Object[] row : rows) {
+            var body = new ByteWriter();
+            body.writeShort(row.length);
+            for (int i = 0; i < row.length; i++) {
+                if (row[i] == null) {
+                    body.writeInt(-1);
+                    continue;
+                }
+                byte[] value = isBinary
+                        ? BinaryFormat.encode(row[i], types.get(i))
+                        : TextFormat.format(row[i], types.get(i), ZoneOffset.UTC)
+                                .getBytes(UTF_8);
+                body.writeInt(value.length);
+                body.writeBytes(value);
+            }
+            messages.writeByte('D');
+            messages.writeInt(Integer.BYTES + body.size());
+            messages.writeBytes(body.toByteArray());
+        }
+        return messages.toByteArray();
     }
 
     private static IndexLayout createLayout(SqlType type) {
