@@ -1,23 +1,31 @@
 package io.lockstep.replication.wal;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
 import io.lockstep.replication.LogEntry;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The newest entries of one group, in memory. It always includes those that are not on disk yet. */
+/**
+ * The newest entries of one group, in memory. It always includes those that are not on disk yet. It is a ring buffer
+ * addressed by log index, so that an eviction neither moves the remaining entries nor loads the evicted ones.
+ */
 final class EntryCache {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
+    private static final int MIN_CAPACITY = 16;
 
-    /** Evicting a quarter of a large cache at once stalled the event loop for over 100 ms. */
-    private static final int MAX_EVICTED_ENTRY_COUNT = 1024;
-
-    private final List<LogEntry> entries = new ArrayList<>();
-    /** Parallel to {@link #entries}, so that an eviction need not load each old entry from memory. */
-    private final IntArrayList sizes = new IntArrayList();
+    /** Bounds the time for which one eviction from all groups occupies the event loop. */
+    private static final int MAX_EVICTED_ENTRY_COUNT = 128;
 
     private final LongConsumer sizeChangeListener;
+    private @Nullable LogEntry[] entries = new LogEntry[MIN_CAPACITY];
+    private int[] sizes = new int[MIN_CAPACITY];
+    private long startIndex;
+    private long endIndex;
+
     private long sizeBytes;
 
     EntryCache(LongConsumer sizeChangeListener) {
@@ -26,52 +34,77 @@ final class EntryCache {
 
     /** Returns {@link Long#MAX_VALUE} if the cache is empty. */
     long firstIndex() {
-        return entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().index();
+        return startIndex == endIndex ? Long.MAX_VALUE : startIndex;
     }
 
     List<LogEntry> copyEntries(long fromIndex, int count) {
-        int offset = toOffset(fromIndex);
-        return count == 1 ? List.of(entries.get(offset)) : List.copyOf(entries.subList(offset, offset + count));
+        LogEntry[] copies = new LogEntry[count];
+        for (int offset = 0; offset < count; offset++) {
+            copies[offset] = requireNonNull(entries[toSlot(fromIndex + offset)]);
+        }
+        return Arrays.asList(copies);
     }
 
+    /** Adds {@code entry}, which must follow the last cached one if there is any. */
     void add(LogEntry entry) {
-        entries.add(entry);
-        int entryBytes = entry.payload().length + ENTRY_OVERHEAD_BYTES;
-        sizes.add(entryBytes);
-        changeSize(entryBytes);
+        if (startIndex == endIndex) {
+            startIndex = entry.index();
+        } else if (endIndex - startIndex == entries.length) {
+            resize(2 * entries.length);
+        }
+        int slot = toSlot(entry.index());
+        entries[slot] = entry;
+        sizes[slot] = entry.payload().length + ENTRY_OVERHEAD_BYTES;
+        endIndex = entry.index() + 1;
+        changeSize(sizes[slot]);
     }
 
     void removeFrom(long index) {
-        removeRange(toOffset(index), entries.size());
+        while (endIndex > Math.max(index, startIndex)) {
+            clearSlot(--endIndex);
+        }
     }
 
     void removeUpTo(long index) {
-        removeRange(0, toOffset(index + 1));
+        while (startIndex <= index && startIndex < endIndex) {
+            clearSlot(startIndex++);
+        }
     }
 
     /** Evicts up to a quarter of the bytes, but keeps {@code exemptBytes} and the entries after {@code maxIndex}. */
     void shrink(long exemptBytes, long maxIndex) {
-        long excessBytes = Math.min(sizeBytes / 4, sizeBytes - exemptBytes);
-        int maxCount = Math.min(toOffset(maxIndex + 1), MAX_EVICTED_ENTRY_COUNT);
-        int count = 0;
-        while (excessBytes > 0 && count < maxCount) {
-            excessBytes -= sizes.getInt(count++);
+        long targetBytes = Math.max(exemptBytes, sizeBytes - sizeBytes / 4);
+        // Eviction must keep up with a group that appends more than the limit between two fsyncs.
+        long maxCount = Math.max(MAX_EVICTED_ENTRY_COUNT, endIndex - maxIndex);
+        long lastEvictableIndex = Longs.min(maxIndex, endIndex - 1, startIndex + maxCount - 1);
+        while (sizeBytes > targetBytes && startIndex <= lastEvictableIndex) {
+            clearSlot(startIndex++);
         }
-        removeRange(0, count);
+
+        if (entries.length > MIN_CAPACITY && endIndex - startIndex < entries.length / 8) {
+            resize(entries.length / 2);
+        }
     }
 
-    private int toOffset(long index) {
-        return Math.clamp(index - firstIndex(), 0, entries.size());
+    private void clearSlot(long index) {
+        entries[toSlot(index)] = null;
+        changeSize(-sizes[toSlot(index)]);
     }
 
-    private void removeRange(int fromOffset, int toOffset) {
-        long removedBytes = 0;
-        for (int offset = fromOffset; offset < toOffset; offset++) {
-            removedBytes += sizes.getInt(offset);
+    private void resize(int capacity) {
+        @Nullable LogEntry[] oldEntries = entries;
+        int[] oldSizes = sizes;
+        entries = new LogEntry[capacity];
+        sizes = new int[capacity];
+        for (long index = startIndex; index < endIndex; index++) {
+            int oldSlot = (int) index & (oldEntries.length - 1);
+            entries[toSlot(index)] = oldEntries[oldSlot];
+            sizes[toSlot(index)] = oldSizes[oldSlot];
         }
-        changeSize(-removedBytes);
-        entries.subList(fromOffset, toOffset).clear();
-        sizes.removeElements(fromOffset, toOffset);
+    }
+
+    private int toSlot(long index) {
+        return (int) index & (entries.length - 1);
     }
 
     private void changeSize(long byteCount) {
