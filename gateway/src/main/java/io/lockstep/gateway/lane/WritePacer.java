@@ -1,6 +1,7 @@
 package io.lockstep.gateway.lane;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.cluster.ClusterView;
@@ -18,39 +19,47 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps one kind of writes of one event loop from outrunning the views. While views lag, every pacer scales its own
- * rate by the same factor: what the views can apply, divided by what the cluster commits. See journal/backpressure.md.
+ * Keeps one kind of writes of one event loop from outrunning the views. While views lag, it admits writes as fast as the
+ * views apply its earlier ones, corrected toward a target backlog. See journal/backpressure.md.
  */
 public final class WritePacer {
-    private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+    private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** The limit outlasts the pauses between the bursts of a bulk load. */
+    private static final long RELEASE_DELAY_NANOS = SECONDS.toNanos(3);
+
+    /** The apply rate is averaged over this time, and a deviation from the target backlog is corrected within it. */
+    private static final double RESPONSE_SECONDS = 1;
 
     /** A write costs one unit, and one more for this many bytes. */
     private static final int BYTES_PER_UNIT = 1024;
-
-    private static final double INITIAL_BULK_UNITS_PER_SECOND = 1000;
-    private static final double ADDED_UNITS_PER_SECOND = 10;
-    private static final double MAX_GROWTH_FACTOR = 2;
-    private static final double RELEASE_GROWTH_FACTOR = 1.5;
-
-    /** However large the lag, writes keep this share of the rate at which views apply them. */
-    private static final double MIN_SHARE_OF_APPLY_RATE = 0.5;
 
     /** A few connections are only delayed, because their next writes wait for the current ones anyway. */
     private static final int MIN_REFUSING_WAITER_COUNT = 32;
 
     private static final long MAX_TRANSACTION_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-    /** Bulk writes aim at the lower lag, so they yield to transactions. */
+    /** Bulk writes aim at the smaller backlog, so they yield to transactions. */
     public enum Kind {
-        TRANSACTION(1000, 600),
-        BULK(300, 400);
+        TRANSACTION(1000, 1.0, 0.5, 10),
+        BULK(300, 0.8, 0.1, 40);
 
         private final long triggerLagMillis;
-        private final long targetLagMillis;
 
-        Kind(long triggerLagMillis, long targetLagMillis) {
+        /** Exceeds the resulting lag by the age of the controller's measurement, about 0.3 s. */
+        private final double targetBacklogSeconds;
+
+        /** However large the backlog, writes keep this share of the apply rate. */
+        private final double minShare;
+
+        /** Lets a pacer without a history start, and moves all pacers toward equal rates. */
+        private final double addedUnitsPerSecond;
+
+        Kind(long triggerLagMillis, double targetBacklogSeconds, double minShare, double addedUnitsPerSecond) {
             this.triggerLagMillis = triggerLagMillis;
-            this.targetLagMillis = targetLagMillis;
+            this.targetBacklogSeconds = targetBacklogSeconds;
+            this.minShare = minShare;
+            this.addedUnitsPerSecond = addedUnitsPerSecond;
         }
     }
 
@@ -58,33 +67,35 @@ public final class WritePacer {
     private final EventLoop loop;
     private final ClusterView cluster;
     private final RateLimitedQueue queue;
+    private final AdmissionHistory history = new AdmissionHistory();
 
     /** The tables of the views that lag or last lagged. Empty while nothing is paced. */
     private final IntSet pacedTableIds = new IntOpenHashSet();
 
-    private long intervalStartNanos;
-    private long intervalStartEntryCount;
-    private long admittedUnits;
+    private long lastAdjustmentNanos;
+    private long lastLagNanos;
+    private double appliedUnits;
+    private double appliedUnitsPerSecond;
     private boolean hasDelayedWrites;
 
     public WritePacer(Kind kind, EventLoop loop, ClusterView cluster) {
         this.kind = kind;
         this.loop = loop;
         this.cluster = cluster;
-        queue = new RateLimitedQueue(loop, this::adjustRateIfDue, units -> admittedUnits += units);
-        intervalStartNanos = loop.nowNanos();
-        intervalStartEntryCount = cluster.latestCut().countEntries();
+        queue = new RateLimitedQueue(loop, this::adjustIfDue, history::addUnits);
+        lastAdjustmentNanos = loop.nowNanos();
+        lastLagNanos = lastAdjustmentNanos;
     }
 
     /**
-     * Completes when {@code byteCount} bytes may be written to {@code tableIds}; without a delay it is
-     * {@link Futures#DONE}. Only a {@link Kind#TRANSACTION} can fail, with 53000.
+     * Completes when {@code byteCount} bytes may be written to {@code tableIds}. Only a {@link Kind#TRANSACTION} can
+     * fail, with 53000.
      */
     public CompletableFuture<Void> admit(IntSet tableIds, long byteCount) {
-        adjustRateIfDue();
+        adjustIfDue();
         long units = 1 + byteCount / BYTES_PER_UNIT;
         if (pacedTableIds.isEmpty()) {
-            admittedUnits += units;
+            history.addUnits(units);
             return Futures.DONE;
         }
         if (Collections.disjoint(pacedTableIds, tableIds) || queue.tryAcquire(units)) {
@@ -105,55 +116,46 @@ public final class WritePacer {
                 && queue.estimateDelayNanos() > MAX_TRANSACTION_DELAY_NANOS;
     }
 
-    private void adjustRateIfDue() {
-        long elapsedNanos = loop.nowNanos() - intervalStartNanos;
+    private void adjustIfDue() {
+        long elapsedNanos = loop.nowNanos() - lastAdjustmentNanos;
         if (elapsedNanos < ADJUSTMENT_INTERVAL_NANOS) {
             return;
         }
-        long entryCount = cluster.latestCut().countEntries();
-        double elapsedSeconds = elapsedNanos / 1e9;
-        adjustRate(admittedUnits / elapsedSeconds, Math.max(1, entryCount - intervalStartEntryCount) / elapsedSeconds);
-        intervalStartNanos += elapsedNanos;
-        intervalStartEntryCount = entryCount;
-        admittedUnits = 0;
-        hasDelayedWrites = queue.waiterCount() > 0;
-    }
-
-    private void adjustRate(double unitsPerSecond, double committedEntriesPerSecond) {
-        List<ViewBacklog.Entry> lagging = cluster.viewBacklog().entries().stream()
-                .filter(this::isLimiting)
+        lastAdjustmentNanos += elapsedNanos;
+        history.recordSample(cluster.latestCut().number());
+        ViewBacklog backlog = cluster.viewBacklog();
+        List<ViewBacklog.Entry> lagging = backlog.entries().stream()
+                .filter(entry -> kind == Kind.BULK || !(entry.isStalled() || entry.hasFanOut()))
                 .toList();
-        if (lagging.isEmpty()) {
-            if (hasDelayedWrites) {
-                queue.setUnitsPerSecond(queue.unitsPerSecond() * RELEASE_GROWTH_FACTOR);
-            } else {
-                pacedTableIds.clear();
-            }
-            return;
-        }
-        double baseRate = Math.max(unitsPerSecond, getMinimumBaseRate());
-        pacedTableIds.clear();
-        double factor = MAX_GROWTH_FACTOR;
-        for (ViewBacklog.Entry entry : lagging) {
-            addSourceTables(entry.dataflowId());
-            double share = Math.max(MIN_SHARE_OF_APPLY_RATE, 1.5 - 0.5 * entry.lagMillis() / kind.targetLagMillis);
-            factor = Math.min(factor, share * entry.appliedEntriesPerSecond() / committedEntriesPerSecond);
-        }
-        // Halving at most bounds the harm of a bad measurement, and the addition moves all pacers toward equal rates.
-        queue.setUnitsPerSecond(baseRate * Math.max(factor, 1 / MAX_GROWTH_FACTOR) + ADDED_UNITS_PER_SECOND);
+        adjustRate(
+                lagging.stream().mapToLong(ViewBacklog.Entry::appliedCut).min().orElse(backlog.cutNumber()),
+                elapsedNanos / 1e9);
+        selectPacedTables(lagging);
     }
 
-    /** The last interval understates the demand if writes have only begun, or if one large write outlasts it. */
-    private double getMinimumBaseRate() {
-        if (pacedTableIds.isEmpty()) {
-            return kind == Kind.BULK ? INITIAL_BULK_UNITS_PER_SECOND : 0;
-        }
-        return queue.waiterCount() > 0 ? queue.unitsPerSecond() : 0;
+    private void adjustRate(long appliedCut, double elapsedSeconds) {
+        double previousAppliedUnits = appliedUnits;
+        appliedUnits = history.estimateUnitsUpTo(appliedCut);
+        double sampledRate = Math.max(0, appliedUnits - previousAppliedUnits) / elapsedSeconds;
+        appliedUnitsPerSecond += (sampledRate - appliedUnitsPerSecond) * Math.min(1, elapsedSeconds / RESPONSE_SECONDS);
+        double excessUnits = history.totalUnits() - appliedUnits - appliedUnitsPerSecond * kind.targetBacklogSeconds;
+        queue.setUnitsPerSecond(kind.addedUnitsPerSecond
+                + Math.max(
+                        appliedUnitsPerSecond * kind.minShare, appliedUnitsPerSecond - excessUnits / RESPONSE_SECONDS));
     }
 
-    private boolean isLimiting(ViewBacklog.Entry entry) {
-        return (hasDelayedWrites || entry.lagMillis() >= kind.triggerLagMillis)
-                && (kind == Kind.BULK || (entry.appliedEntriesPerSecond() > 0 && !entry.hasFanOut()));
+    private void selectPacedTables(List<ViewBacklog.Entry> lagging) {
+        List<ViewBacklog.Entry> limiting = lagging.stream()
+                .filter(entry -> hasDelayedWrites || entry.lagMillis() >= kind.triggerLagMillis)
+                .toList();
+        if (!limiting.isEmpty()) {
+            lastLagNanos = lastAdjustmentNanos;
+            pacedTableIds.clear();
+            limiting.forEach(entry -> addSourceTables(entry.dataflowId()));
+        } else if (lastAdjustmentNanos - lastLagNanos > RELEASE_DELAY_NANOS) {
+            pacedTableIds.clear();
+        }
+        hasDelayedWrites = queue.waiterCount() > 0;
     }
 
     private void addSourceTables(long dataflowId) {

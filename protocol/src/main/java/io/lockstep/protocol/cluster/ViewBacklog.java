@@ -13,10 +13,10 @@ public record ViewBacklog(long cutNumber, long timeMicros, List<Entry> entries) 
     /**
      * The slowest view partition of one dataflow, judged by its median replica.
      *
-     * @param appliedEntriesPerSecond the rate at which it advances through the logs of all shards; 0 if it is stalled
+     * @param isStalled whether {@code appliedCut} has stopped advancing
      * @param hasFanOut whether one row change can cost arbitrarily much, so that fewer writes need not reduce the lag
      */
-    public record Entry(long dataflowId, long lagMillis, double appliedEntriesPerSecond, boolean hasFanOut) {}
+    public record Entry(long dataflowId, long appliedCut, long lagMillis, boolean isStalled, boolean hasFanOut) {}
 
     public boolean isNewerThan(ViewBacklog other) {
         return cutNumber != other.cutNumber ? cutNumber > other.cutNumber : timeMicros > other.timeMicros;
