@@ -31,9 +31,14 @@ public final class Arena {
 
     private final RegionCache compactRegions;
     private final RegionCache bulkRegions;
+    private final long sharingThresholdBytes;
 
-    /** Creates an arena that grows by {@code slabBytes}, a power of two. A larger block gets a slab of its own. */
-    public Arena(int slabBytes) {
+    /**
+     * Creates an arena that grows by {@code slabBytes}, a power of two. A larger block gets a slab of its own. Beyond
+     * {@code sharingThresholdBytes} of slabs, a pool uses the free memory of the other before it grows.
+     */
+    public Arena(int slabBytes, long sharingThresholdBytes) {
+        this.sharingThresholdBytes = sharingThresholdBytes;
         compactRegions = new RegionCache(slabBytes);
         bulkRegions = new RegionCache(slabBytes);
     }
@@ -138,18 +143,29 @@ public final class Arena {
     /** Frees blocks that no reader can reach. */
     public synchronized void freeAll(long[] handles, int from, int to) {
         for (int i = from; i < to; i++) {
-            RegionCache regions = (handles[i] & IS_BULK) != 0 ? bulkRegions : compactRegions;
+            RegionCache regions = getRegions((handles[i] & IS_BULK) != 0);
             regions.free(getAddress(handles[i]) - HEADER_BYTES, getRegionSize(getLength(handles[i])));
         }
     }
 
     private long createHandle(Pool pool, int length) {
-        long region = (pool == Pool.BULK ? bulkRegions : compactRegions).allocate(getRegionSize(length));
+        int size = getRegionSize(length);
+        boolean isBulk = pool == Pool.BULK;
+        if (getReservedBytes() > sharingThresholdBytes
+                && !getRegions(isBulk).hasFreeRegion(size)
+                && getRegions(!isBulk).hasFreeRegion(size)) {
+            isBulk = !isBulk;
+        }
+        long region = getRegions(isBulk).allocate(size);
         if (length >= MAX_HANDLE_LENGTH) {
             NativeMemory.setInt(region + RegionAllocator.HEADER_BYTES, length);
         }
         return ((long) Math.min(length, MAX_HANDLE_LENGTH) << ADDRESS_BITS)
                 | (region + HEADER_BYTES)
-                | (pool == Pool.BULK ? IS_BULK : 0);
+                | (isBulk ? IS_BULK : 0);
+    }
+
+    private RegionCache getRegions(boolean isBulk) {
+        return isBulk ? bulkRegions : compactRegions;
     }
 }

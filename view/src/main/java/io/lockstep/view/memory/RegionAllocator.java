@@ -59,7 +59,11 @@ final class RegionAllocator {
         return reservedBytes;
     }
 
-    /** Returns the start of a region of at least {@code size} bytes, a result of {@link #roundUpToBin}. */
+    boolean hasFreeRegion(int size) {
+        return nonEmptyBins.length() > getBin(size);
+    }
+
+    /** Returns the start of a region of {@code size} bytes, a result of {@link #roundUpToBin}. */
     long allocate(int size) {
         long region = takeFreeRegion(size);
         int remainingSize = getSize(region) - size;

@@ -34,11 +34,16 @@ final class RegionCache {
         return allocator.getReservedBytes();
     }
 
+    /** Returns whether {@link #allocate} would need no new slab. */
+    boolean hasFreeRegion(int size) {
+        return hasCachedRegion(RegionAllocator.getBin(size)) || allocator.hasFreeRegion(size);
+    }
+
     /** See {@link RegionAllocator#allocate}. */
     long allocate(int size) {
         allocatedBytes += size;
         int bin = RegionAllocator.getBin(size);
-        if (bin >= stacks.length || stacks[bin].isEmpty()) {
+        if (!hasCachedRegion(bin)) {
             return allocator.allocate(size);
         }
         cachedBytes -= size;
@@ -58,6 +63,10 @@ final class RegionCache {
         if (cachedBytes > Math.min(slabBytes, allocatedBytes) / CACHED_BYTES_DIVISOR) {
             freeCachedRegions();
         }
+    }
+
+    private boolean hasCachedRegion(int bin) {
+        return bin < stacks.length && !stacks[bin].isEmpty();
     }
 
     private void freeCachedRegions() {

@@ -35,7 +35,8 @@ public final class MemoryBudget {
         this.budgetBytes = budgetBytes;
         arenaLimit = budgetBytes;
         arena = new Arena(
-                Math.clamp(Long.highestOneBit(budgetBytes / SLABS_PER_BUDGET), MIN_SLAB_BYTES, MAX_SLAB_BYTES));
+                Math.clamp(Long.highestOneBit(budgetBytes / SLABS_PER_BUDGET), MIN_SLAB_BYTES, MAX_SLAB_BYTES),
+                (long) (EVICTION_THRESHOLD * budgetBytes));
         reclaimer = new EpochReclaimer(arena);
     }
 

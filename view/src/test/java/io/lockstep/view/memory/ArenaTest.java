@@ -6,12 +6,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ArenaTest {
     private static final int SLAB_BYTES = 16 << 10;
 
-    private final Arena arena = new Arena(SLAB_BYTES);
+    private final Arena arena = new Arena(SLAB_BYTES, 0);
+
+    @Test
+    void aPoolUsesTheFreeMemoryOfTheOtherBeforeItGrows() {
+        long[] handles = LongStream.generate(() -> arena.allocate(Arena.Pool.BULK, 1000))
+                .limit(4000)
+                .toArray();
+        long reservedBytes = arena.getReservedBytes();
+        for (int i = 0; i < handles.length; i += 2) {
+            arena.freeAll(handles, i, i + 1);
+        }
+
+        for (int i = 0; i < 10_000; i++) {
+            arena.allocate(Arena.Pool.COMPACT, 100);
+        }
+
+        assertThat(arena.getReservedBytes()).isEqualTo(reservedBytes);
+    }
 
     @Test
     void keepsBlocksIntactAndReleasesEmptySlabs() {

@@ -35,7 +35,7 @@ final class TestTables {
     private long nextDiskId = 1;
 
     TestTables(IndexLayout layout) {
-        this(layout, new EpochReclaimer(new Arena(4 << 20)));
+        this(layout, new EpochReclaimer(new Arena(4 << 20, Long.MAX_VALUE)));
     }
 
     TestTables(IndexLayout layout, EpochReclaimer reclaimer) {

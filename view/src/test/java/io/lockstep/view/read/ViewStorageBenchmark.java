@@ -41,7 +41,7 @@ final class ViewStorageBenchmark {
     /** {@code countPerCut} reads of at most 20 rows. */
     private record PageType(String name, IndexTables tables, ReadProgram program, LongSupplier keys, int countPerCut) {}
 
-    private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(32 << 20));
+    private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(32 << 20, Long.MAX_VALUE));
     private final GuardedReader reader = new GuardedReader(reclaimer, false);
     private final ByteWriter output = new ByteWriter();
     private final Map<String, Double> roundMicros = new LinkedHashMap<>();

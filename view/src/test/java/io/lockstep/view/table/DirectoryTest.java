@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
-    private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(1 << 20));
+    private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE));
     private final BlockTable blocks = new BlockTable(reclaimer, Arena.Pool.BULK);
     private final Directory directory = new Directory(blocks, List.of(Item.of(new byte[0], 0)));
     private final NavigableMap<byte[], Long> idsByBound = new TreeMap<>(Arrays::compareUnsigned);
