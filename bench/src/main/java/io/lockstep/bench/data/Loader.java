@@ -74,18 +74,26 @@ public final class Loader {
     }
 
     /** A load counts as done when every node's pages show it. */
-    private void awaitViews() throws SQLException {
+    private void awaitViews() throws InterruptedException, ExecutionException {
         Stopwatch stopwatch = Stopwatch.createStarted();
-        for (int hostIndex = 0; hostIndex < url.hosts().size(); hostIndex++) {
-            try (Connection connection = url.connect(hostIndex);
-                    Statement statement = connection.createStatement()) {
-                statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '30min'");
-                statement.execute("SELECT * FROM product_page WHERE product_id = 1");
-                statement.execute("SELECT * FROM order_history WHERE customer_id = 1 LIMIT 1");
-                statement.execute("SELECT * FROM seller_dashboard WHERE seller_id = 1 LIMIT 1");
+        try (ExecutorService executor = Executors.newFixedThreadPool(connectionCount)) {
+            for (Future<Boolean> read : IntStream.range(0, url.hosts().size())
+                    .mapToObj(index -> executor.submit(() -> readLatestPages(index)))
+                    .toList()) {
+                read.get();
             }
         }
         printDuration("catch-up", stopwatch);
+    }
+
+    private boolean readLatestPages(int hostIndex) throws SQLException {
+        try (Connection connection = url.connect(hostIndex);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '30min'");
+            statement.execute("SELECT * FROM product_page WHERE product_id = 1");
+            statement.execute("SELECT * FROM order_history WHERE customer_id = 1 LIMIT 1");
+            return statement.execute("SELECT * FROM seller_dashboard WHERE seller_id = 1 LIMIT 1");
+        }
     }
 
     private static List<String> translateViewsForPostgres(List<String> statements) throws IOException {
