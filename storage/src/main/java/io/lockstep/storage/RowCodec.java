@@ -45,6 +45,11 @@ public final class RowCodec {
     private static final int UUID_BYTES = 16;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final byte VARIABLE_LENGTH = 0;
+
+    /** The length of a field, tag included, by tag. */
+    private static final byte[] FIELD_LENGTHS = computeFieldLengths();
+
     private RowCodec() {}
 
     public static byte[] encode(@Nullable Object[] row) {
@@ -162,17 +167,23 @@ public final class RowCodec {
 
     /** Returns the offset after the field, which is also the end of its payload. */
     public static int skipField(byte[] bytes, int offset) {
-        int tag = bytes[offset];
-        // The tags of small integers are negative as signed bytes.
-        if (tag <= TRUE) {
-            return offset + 1;
+        int length = FIELD_LENGTHS[bytes[offset] & 0xFF];
+        return length != VARIABLE_LENGTH ? offset + length : skipLengthPrefixedField(bytes, offset);
+    }
+
+    private static byte[] computeFieldLengths() {
+        byte[] lengths = new byte[1 << Byte.SIZE];
+        Arrays.fill(lengths, (byte) 1);
+        lengths[DOUBLE] = 1 + Double.BYTES;
+        lengths[UUID_TAG] = 1 + UUID_BYTES;
+        Arrays.fill(lengths, DECIMAL, TEXT + 1, VARIABLE_LENGTH);
+        for (int tag = INTEGER_BASE + 1; tag < SMALL_INTEGER; tag++) {
+            lengths[tag] = (byte) (1 + tag - (tag >= SHORT_TEXT ? SHORT_TEXT : INTEGER_BASE));
         }
-        if (tag > INTEGER_BASE) {
-            return offset + 1 + tag - (tag >= SHORT_TEXT ? SHORT_TEXT : INTEGER_BASE);
-        }
-        if (tag <= UUID_TAG) {
-            return offset + 1 + (tag == DOUBLE ? Double.BYTES : UUID_BYTES);
-        }
+        return lengths;
+    }
+
+    private static int skipLengthPrefixedField(byte[] bytes, int offset) {
         int position = offset + 1;
         int length = 0;
         for (int shift = 0; ; shift += 7) {

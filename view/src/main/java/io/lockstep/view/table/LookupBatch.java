@@ -70,12 +70,15 @@ public final class LookupBatch {
         int[] indexes = keyIndexes;
         byte[] recentIndexes = recentKeyIndexes;
         int distinctCount = 0;
+        long previousKey = 0;
         for (int row = 0; row < count; row++) {
             long key = RowCodec.isLong(bytes, offsets[row])
                     ? KeyCodec.packLong(RowCodec.readLong(bytes, offsets[row]))
                     : 0;
             int index = nullKeyIndex;
-            if (key != 0) {
+            if (key != 0 && key == previousKey) {
+                index = indexes[row - 1];
+            } else if (key != 0) {
                 int hash = Keys.hashPacked(key);
                 index = recentIndexes[hash & (RECENT_KEY_COUNT - 1)];
                 if (keys[index] != key || index >= distinctCount) {
@@ -88,6 +91,7 @@ public final class LookupBatch {
                 return false;
             }
             indexes[row] = index;
+            previousKey = key;
         }
         isPacked = true;
         rowCount = count;
