@@ -16,6 +16,8 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/tail-latency.md. */
     private static final long MIN_ZGC_PROCESS_BYTES = 6L << 30;
+/** Otherwise malloc keeps over 100 MB that RocksDB and the compiler have freed, which a small node cannot spare. */
+private static final String TRIM_OPTION = "-XX:TrimNativeHeapInterval=2000";
 
     /** Divides {@code totalBytes} between the views, which are in native memory, and the heap. */
     public record Shares(long totalBytes, List<Role> roles) {
@@ -70,7 +72,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
     public List<String> toJvmOptions() {
         long heapMebibytes = shares().heapBytes() >> 20;
         List<String> options = new ArrayList<>(
-                usesZgc() ? List.of("-XX:+UseZGC") : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+                usesZgc() ? List.of("-XX:+UseZGC") : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", TRIM_OPTION));
         Collections.addAll(
                 options, "-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-XX:+ExitOnOutOfMemoryError");
         return options;
