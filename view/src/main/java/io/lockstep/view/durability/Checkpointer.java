@@ -32,7 +32,7 @@ public final class Checkpointer {
     private final BlockStore store;
     private final FrameLog log;
     private final IndexTables tables;
-    private final long bufferBytes;
+    private final long minLogBytes;
     private final BackgroundWriter logAppends;
     private final BackgroundWriter checkpointSlices;
     private final LogWriter logWriter;
@@ -65,7 +65,7 @@ public final class Checkpointer {
         this.store = store;
         this.log = log;
         this.tables = tables;
-        this.bufferBytes = bufferBytes;
+        minLogBytes = bufferBytes / 4;
         nextDiskId = checkpoint.nextDiskId();
         checkpointPosition = checkpoint.position();
         durablePosition = checkpoint.position();
@@ -136,7 +136,7 @@ public final class Checkpointer {
     }
 
     private boolean isLogTooLong() {
-        if (bytesSinceCheckpoint < bufferBytes) {
+        if (bytesSinceCheckpoint < minLogBytes) {
             return false;
         }
         long checkpointCost = tables.sumOverBlockTables(
