@@ -129,7 +129,7 @@ final class ProjectorWorker {
                         scheduler,
                         OUTPUT_RETENTION_BYTES,
                         () -> usableDiskBytes),
-                new ShardInputs(runtime, lane, cluster, scheduler::wake),
+                new ShardInputs(runtime, lane, cluster, resources.dirtyBudgetBytes(), scheduler::wake),
                 new StreamSubscriber(runtime.network(), lane, cluster),
                 resources.onStoreFailure());
     }

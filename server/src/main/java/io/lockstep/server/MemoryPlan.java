@@ -16,8 +16,8 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/tail-latency.md. */
     private static final long MIN_ZGC_PROCESS_BYTES = 6L << 30;
-/** Otherwise malloc keeps over 100 MB that RocksDB and the compiler have freed, which a small node cannot spare. */
-private static final String TRIM_OPTION = "-XX:TrimNativeHeapInterval=2000";
+    /** Otherwise malloc keeps over 100 MB that RocksDB and the compiler have freed, which a small node cannot spare. */
+    private static final String TRIM_OPTION = "-XX:TrimNativeHeapInterval=2000";
 
     /** Divides {@code totalBytes} between the views, which are in native memory, and the heap. */
     public record Shares(long totalBytes, List<Role> roles) {

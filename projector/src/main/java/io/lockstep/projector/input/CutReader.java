@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * window of cuts for the slower ones; a consumer that falls out of the window moves to another reader.
  */
 final class CutReader {
-    private static final int SHARD_WINDOW_BYTES = 256 << 10;
-    private static final long MAX_WINDOW_BYTES = 16 << 20;
+    private static final int MAX_SHARD_WINDOW_BYTES = 256 << 10;
 
     /** Lets a consumer that is catching up join this reader before it has reached the latest cut. */
     private static final int SPARE_CUT_COUNT = 8;
@@ -95,9 +94,11 @@ final class CutReader {
 
     private boolean subscribe() {
         previousCut = findCut(nextCutNumber - 1);
+        int shardWindowBytes =
+                (int) Math.min(MAX_SHARD_WINDOW_BYTES, inputs.maxWindowBytes() / Math.max(1, shardIds.length));
         for (int i = 0; previousCut != null && i < shardIds.length; i++) {
             subscriptions[i] =
-                    inputs.changeStreams().subscribe(shardIds[i], previousCut.index(shardIds[i]), SHARD_WINDOW_BYTES);
+                    inputs.changeStreams().subscribe(shardIds[i], previousCut.index(shardIds[i]), shardWindowBytes);
         }
         return previousCut != null;
     }
@@ -131,7 +132,7 @@ final class CutReader {
             firstNeededCut = Math.min(firstNeededCut, consumer.requestedCut());
         }
         while (!window.isEmpty()
-                && (nextCutNumber - window.size() < firstNeededCut || windowBytes > MAX_WINDOW_BYTES)) {
+                && (nextCutNumber - window.size() < firstNeededCut || windowBytes > inputs.maxWindowBytes())) {
             windowBytes -= window.remove(nextCutNumber - window.size()).sizeBytes();
         }
     }

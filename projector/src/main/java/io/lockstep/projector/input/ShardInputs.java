@@ -13,6 +13,12 @@ import java.util.List;
  * entry is received and decoded once.
  */
 public final class ShardInputs {
+    private static final long MIN_WINDOW_BYTES = 2 << 20;
+    private static final long MAX_WINDOW_BYTES = 16 << 20;
+    /** Every lagging stage may have a reader of its own, with a window of entries and one of cuts. */
+    private static final int WINDOWS_PER_BUDGET = 16;
+
+    private final long maxWindowBytes;
     private final ClusterView cluster;
     private final Runnable onProgress;
     private final ChangeStreamClient changeStreams;
@@ -21,12 +27,17 @@ public final class ShardInputs {
     private final List<CutReader> readers = new ArrayList<>();
 
     /** Runs {@code onProgress} whenever an input that was unavailable may have arrived. */
-    public ShardInputs(NodeRuntime runtime, int lane, ClusterView cluster, Runnable onProgress) {
+    public ShardInputs(NodeRuntime runtime, int lane, ClusterView cluster, long memoryBytes, Runnable onProgress) {
+        maxWindowBytes = Math.clamp(memoryBytes / WINDOWS_PER_BUDGET, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         this.cluster = cluster;
         this.onProgress = onProgress;
         changeStreams = new ChangeStreamClient(runtime, lane, cluster, onProgress);
         scanner = new ShardScanner(runtime, lane, cluster);
         controller = new ControllerClient(runtime, lane, cluster);
+    }
+
+    long maxWindowBytes() {
+        return maxWindowBytes;
     }
 
     ClusterView cluster() {
