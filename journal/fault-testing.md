@@ -60,6 +60,16 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 | abecf2a | 5 processes | 2 | 14 | 73,000 | 142,000 | Passed |
 | abecf2a | 5 processes | 3 | 14 | 66,000 | 127,000 | Defect 5 |
 | abecf2a | 9 machines | 1 | 11 | 37,000 | 78,000 | Passed |
+| a5c949d | 5 processes | 3 | 14 | 46,000 | 87,000 | Passed |
+| a5c949d | 9 machines | 1 | 10 | | | Void: the replaced machine got a later build by mistake, and stopped on a changed request format |
+| b95cb3a | 5 processes | 3 | 14 | 49,000 | 95,000 | Passed |
+| 4fb43b0 with 69c9475 | 5 processes | 4 | 14 | 45,000 | 85,000 | Passed |
+| 4fb43b0 with 69c9475 | 9 machines | 1 | 10 | 32,000 | 59,000 | Passed |
+
+From a5c949d on, the five processes had an 8-core virtual machine to themselves, and the nine machines had one continuous
+background run. In the last run two recording clients hung in their login to a node that had lost power, because the socket
+timeout began only after the login. We closed those two sockets, and the recorder then read the final state, seven minutes
+late. So that run says nothing about the 30 s bound of P1. The timeout now covers the login (8145afd).
 
 ## Wrong guesses
 
@@ -70,15 +80,7 @@ was absent during part of the replacement. Counts are acknowledged writes and an
   reads with that fix, and none in 322,000 with the second.
 - **Capacity.** A closed loop with the default 384 write connections gave 53,000 operations per second, but a step to three times
   that, with a hot key, was mostly served. The overload measurement now uses 1,200 write connections for both.
-- **Exactly one shard down.** Nine nodes hold the 64 shards in three replica sets, so the smallest outage is 21 shards.
+- **Exactly one shard down.** Nine nodes hold the 64 shards in three replica sets, so the smallest outage there is 21 shards. With
+  zones of 5, 7 and 8 nodes, two shards share two nodes only if their ids differ by 35, 40 or 56, which isolates shards 29 to 34.
 
-## Open observations
-
-- An earlier recovery run (28e0fd4, 30,000 operations per second) had no errors, and slowest writes of 1.20 s after a pause and
-  1.26 s after a power loss. Its overload step also produced no `53000`, and recovered in 18 s. A client with a bounded number of
-  requests in flight seems never to reach the server's queue limits.
-- In a saturating closed loop the p99 of token reads was 10 s.
-- While a node takes shard replicas, its state alternates between `up` and `recovering` several times a second.
-- Under the full schedule, with drains and rebuilds running, the nine machines served 8,600 to 51,000 reads and 530 to 3,300 writes
-  per second of the background load, by minute. Nearly all of the rest timed out in the client.
-- The nine-machine run was not repeated after the second fix of defect 5 (c4d9a1a), nor was the 14-fault run of seed 3 that found it.
+Latency and throughput during faults are in [node-return.md](node-return.md).

@@ -36,7 +36,11 @@ We expected wrong rows from the projector and the view store. The seeds found no
 - a node that became a controller learner while cut off did not know it, so the controller could not recover (1 of 7,200 seeds). A node
   without a controller now starts a replica when a peer queries it;
 - after `--unsafe-accept-data-loss`, the placement still named the lost voters, so the next normal start waited for them (4 of 60 seeds).
-  Removing them from the placement was not enough, because a new leader reported its old voters before it removed them. Its first entry now does that.
+  Removing them from the placement was not enough, because a new leader reported its old voters before it removed them. Its first entry now does that;
+- in the same procedure, a survivor that had been cut off and replaced as a controller voter still held the old membership. It and its
+  replacement each became the only voter, and both led (12 of 120 seeds on the commits after 0.1.0; none of the 6 seeds in CI). Why the
+  960 earlier seeds missed it is unknown. A forced recovery now needs replies from every surviving node with the controller role that
+  its checkpoint names. That does not cover a replacement that joined after the checkpoint.
 
 ## Long runs
 
@@ -48,6 +52,9 @@ On 16 machines with 8 cores each.
 | `eba8415` | Raft | 1 to 32,000 | No violation |
 | `eba8415` | Lost majority | 1 to 960 | No violation |
 | `a0aa99a` | Cluster, with orders that follow a product's creation | 100,001 to 116,000 | No violation |
+| `a5c949d`, `b95cb3a`, `4fb43b0`, on one machine | Cluster, with corruption in open state stores | 202,001 to 211,000 | No violation |
+| `b95cb3a`, on one machine | Raft | 40,001 to 42,000 | No violation |
+| `7adb4d8`, on one machine | Lost majority | 1 to 1,500 | No violation |
 
 Four cluster seeds first ended in a `ConcurrentModificationException` of the test itself, when a `DROP` completed during the final check.
 They pass on the same server code with that loop fixed.

@@ -1,0 +1,77 @@
+# A node's return under load
+
+## Problem
+
+Release 0.1.0 survived the loss of a node well, and its return badly: token reads had a p99 of 5 to 7 s a minute after a
+restart, and of 10 s in any saturating run. The earlier measurement had kept its clients off the failing node, which hid most of it.
+
+All figures are from two 8-core virtual machines, each with three nodes on six cores and 1.3 million orders. Their latency
+varies by a factor of two or more from minute to minute.
+
+## Causes
+
+| Cause | How we knew | Change |
+| --- | --- | --- |
+| `SELECT set_config(...)` ran in the batch executor, which answers in a later loop iteration. A connection therefore served one token read per iteration, and on a busy or cold node its backlog grew without limit | In a saturating run without faults, token reads took 8.6 s while a write was visible without a token after 0.24 s | A query without `FROM` is evaluated within the call (6f5a25d) |
+| A restarted node accepted clients as soon as it had joined, about 20 s before its views could answer. Each of their reads was forwarded, on a node busy catching up | The backlog began when its SQL port opened and ended when it was `up` | The port opens once the node has caught up, if another gateway is up (2b5fd73) |
+| A token read waited 250 ms for a local replica that was up to 5 s behind | From the code; the simulator gives 252 ms | A replica over 100 ms behind declines, unless its siblings lag too (6f5a25d) |
+| A node got its 21 leaderships back within 0.4 s of being `up`, and a resumed node was `up` at once | Write p99 jumped in that second | `up` needs current views; one transfer per peer every 2 s under load (2b5fd73) |
+
+## Gains
+
+Each row compares 0.1.0 with a build that has only these changes, in a workload where just the named one acts. There was one
+run of each on each machine, old first, so these are indications.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| Synchronous `set_config` | Token read p99, saturated, no fault | 1,327 and 1,507 ms | 104 and 98 ms |
+| Paced leadership transfers | Worst write p99 of a second in the 20 s after `up`, no clients on the node | 713 and 647 ms | 54 and 31 ms |
+| A lagging replica declines | One token read in the simulator | 252 ms | Under 50 ms |
+
+The deferred SQL port was not measured alone. `testing/measure-recovery.sh DIR crash --rate 50000` has clients on all nodes. On
+each machine it ran on 0.1.0, 5d4984b, 0.1.0, 4fb43b0 and 0.1.0; the newer builds contain unrelated changes too.
+
+| After the restart | 0.1.0, six runs | Newer, four runs |
+| --- | --- | --- |
+| Worst token read p99 of a second | 10.9 to 16.9 s | 0.46 to 0.73 s |
+| Client timeouts | 0 to 585 | 0 |
+| Worst page p99 of a second | 162 to 256 ms | 123 to 185 ms |
+| Worst write p99 of a second | 428 to 618 ms | 338 to 881 ms: no gain |
+
+At 90,000 operations per second, beyond the latency limits, 5d4984b had no timeout either, and a token read p99 of up to 1.0 s.
+
+## What remains
+
+A restarted node still exceeds the limits for about 20 s once a third of the clients have reconnected. Its compiler thread uses
+half a core meanwhile, and a paused node, whose code is compiled, returns without such a period. Two options were not built.
+Accepting connections slowly would leave clients waiting in the listen queue instead of trying another host. Warming up with
+synthetic statements needs realistic keys and cannot include writes.
+
+## The background load on nine machines
+
+Under the [full fault schedule](fault-testing.md), 36% of the background load timed out.
+
+- **Reads** kept their full rate through a power loss, a pause, two partitions and most of the slow disk. From about 45 s after the
+  test set `view_partitions = 2`, the cluster served half of them, and the open loop's backlog never drained. The machines were 80 to
+  100% busy, and the client does not route, so we read this as the cost of forwarding.
+- **Writes** queued before the first fault, with lock timeouts. Our first guess was the cache of checked references, which every
+  rebuild emptied, so that writes held their lock while they waited for a cut. It now survives unrelated schema changes (69c9475).
+  Timeouts in the first 170 s fell from about 205,000 to 42,000, in one run each on different commits, but the queue remained. The
+  likelier cause is the test: its hottest account has the key value 1, as do the benchmark's hottest product and customer. A lock
+  covers a value in all tables, so the recorder's interactive transactions block both, and the benchmark's connections collect there.
+- **Unexplained:** token reads took up to 12 s for 10 s after the first node's restart. A connection serves token reads one at a
+  time, so any that need a hop to another node can build such a backlog.
+- After the power loss of all nodes, the benchmark had under a tenth of its writes until its end, 25 s after SQL was available again.
+  In the void run, most nodes were `up` 56 s after their start.
+
+## Node state and rebuilds
+
+A node that received a shard replica was `recovering` until the replica had caught up, many times during a drain. The state exists to
+tell an operator that the node may lack acknowledged entries. A replica created after the node was once `up` cannot lack any, so
+it no longer counts. A replica that exists at the start still does, because the disk may be old.
+
+A partition whose nodes were down got a replacement replica after 3 s, which failed for lack of a sibling and so started a rebuild,
+long before the 15 s timeout. A replica that needed over 15 s to load its state started one too. Both now wait.
+
+A running node that finds its table or projector store corrupt still exits, and recovers at its next start. Replacing the store in
+the running process would discard all replicas of a lane just the same, and would be a second, rarely used recovery path.
