@@ -51,6 +51,14 @@ public final class ByteWriter {
         size = 0;
     }
 
+    /** Like {@link #reset}, and releases the array if it has grown beyond {@code maxCapacity}. */
+    public void resetAndTrim(int maxCapacity) {
+        size = 0;
+        if (array.length > maxCapacity) {
+            array = new byte[0];
+        }
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOf(array, size);
     }

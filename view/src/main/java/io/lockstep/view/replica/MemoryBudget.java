@@ -30,6 +30,7 @@ public final class MemoryBudget {
     private final Arena arena;
     private final EpochReclaimer reclaimer;
     private long arenaLimit;
+    private int replicaCount = 1;
 
     public MemoryBudget(long budgetBytes) {
         this.budgetBytes = budgetBytes;
@@ -51,9 +52,11 @@ public final class MemoryBudget {
     /**
      * Returns how many bytes of frames a replica may apply off the event loop, or 0 if the memory is nearly full. Until
      * that batch ends, its replica evicts nothing and keeps the replaced blocks, some thirty times the size of the frames.
+     * All replicas may queue this much on the heap at once, so it shrinks with their number.
      */
     long getMaxBatchBytes() {
-        return canPreload() ? Math.min(budgetBytes / 384, 4 << 20) : 0;
+        long shareBytes = Math.clamp(budgetBytes / 48 / replicaCount, 128 << 10, 4 << 20);
+        return canPreload() ? Math.min(budgetBytes / 384, shareBytes) : 0;
     }
 
     boolean canPreload() {
@@ -71,6 +74,7 @@ public final class MemoryBudget {
 
     /** Frees what it can. Returns false if the replicas must stop applying frames until a checkpoint completes. */
     public boolean enforce(List<ReplicaWriter> writers) {
+        replicaCount = Math.max(1, writers.size());
         reclaimer.reclaim();
         if (arena.getAllocatedBytes() < budgetBytes / 8) {
             return true;

@@ -27,7 +27,7 @@ public final class BlockAccess {
     private final Arena arena;
     private final boolean mayBlock;
     private Map<Long, LoadedBlock> loadedBlocksByDiskId = new LinkedHashMap<>();
-    private ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+    private final ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
     private BlockSource source = _ -> null;
     private boolean hasMissed;
 
@@ -50,10 +50,7 @@ public final class BlockAccess {
             loadedBlocksByDiskId = new LinkedHashMap<>();
         }
         hasMissed = false;
-        buffer.reset();
-        if (buffer.array().length > MAX_IDLE_BUFFER_BYTES) {
-            buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
-        }
+        buffer.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
     }
 
     public Collection<LoadedBlock> getLoadedBlocks() {

@@ -46,6 +46,10 @@ abstract sealed class BlockCursor permits ChunkCursor, BucketCursor {
         blockStart = start;
     }
 
+    final void releaseBlock() {
+        setBlock(EMPTY, 0);
+    }
+
     final int readVarInt() {
         return (int) readVarLong();
     }

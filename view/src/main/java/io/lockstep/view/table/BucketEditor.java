@@ -41,6 +41,14 @@ final class BucketEditor {
         return record.getLastCut();
     }
 
+    void releaseBuffers() {
+        record.releaseBlock();
+        olderRecord.releaseBlock();
+        source.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+        output.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+        body.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+    }
+
     /** Applies a change, and keeps more than {@code maxPrunedBytes} of undo records unparsed. Returns by how much the key count grew. */
     int apply(LookupChange change, Retention retention, int maxPrunedBytes) {
         record.open(source.array(), 0);

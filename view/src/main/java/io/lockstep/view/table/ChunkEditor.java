@@ -23,6 +23,13 @@ final class ChunkEditor {
         return pinnedDeadBytes;
     }
 
+    /** Discards the chunk, which a large batch may have grown to megabytes. */
+    void releaseBuffers() {
+        entry.releaseBlock();
+        chunk.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+        output.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+    }
+
     /** Applies a range of {@code changes}, sorted by key and then by cut. Returns by how much the entry count grew. */
     int merge(List<RowChange> changes, int from, int to, Retention retention) {
         entry.open(chunk.array(), 0, chunk.size());

@@ -101,14 +101,20 @@ public final class LookupTable extends VersionedTable {
 
     @Override
     boolean applyPendingChanges() {
-        if (!pendingChanges.isEmpty()) {
-            List<LookupChange> changes = pendingChanges;
-            pendingChanges = new ArrayList<>();
-            Lists.partition(changes, PREFETCH_BATCH_SIZE).forEach(this::applyBatch);
+        if (pendingChanges.isEmpty() && bucketCount >= getTargetBucketCount()) {
+            return true;
         }
+        List<LookupChange> changes = pendingChanges;
+        pendingChanges = new ArrayList<>();
+        Lists.partition(changes, PREFETCH_BATCH_SIZE).forEach(this::applyBatch);
         requestSplitSources();
-        stagedBlocks.publish();
+        finishBatch();
         return pendingChanges.isEmpty();
+    }
+
+    @Override
+    void releaseBuffers() {
+        editor.releaseBuffers();
     }
 
     @Override

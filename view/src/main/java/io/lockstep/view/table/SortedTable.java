@@ -112,8 +112,15 @@ public final class SortedTable extends VersionedTable {
             }
             applyRun(ids[run], changes, runStarts[run], runStarts[run + 1]);
         }
-        stagedBlocks.publish();
+        finishBatch();
         return pendingChanges.isEmpty();
+    }
+
+    @Override
+    void releaseBuffers() {
+        editor.releaseBuffers();
+        entry.releaseBlock();
+        splitChunk.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
     }
 
     @Override

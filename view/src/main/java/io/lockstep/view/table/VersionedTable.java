@@ -12,6 +12,9 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
     /** How many blocks are located and fetched together, so that the cache misses overlap. */
     static final int PREFETCH_BATCH_SIZE = 32;
 
+    /** A node may have thousands of tables, so each keeps only small buffers between batches. */
+    static final int MAX_IDLE_BUFFER_BYTES = 64 << 10;
+
     private static final int MAX_PREFETCH_BYTES = 2048;
 
     final BlockTable blocks;
@@ -54,6 +57,8 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
 
     /** Drops what has expired from a block, or returns false if it is evicted. */
     abstract boolean vacuumBlock(int id);
+
+    abstract void releaseBuffers();
 
     public BlockTable getBlocks() {
         return blocks;
@@ -103,6 +108,11 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
         return evicted == null;
     }
 
+    final void finishBatch() {
+        stagedBlocks.publish();
+        releaseBuffers();
+    }
+
     final boolean isVacuumScheduled(int id) {
         return recentBlocks.contains(id) || pinnedBlocks.contains(id);
     }
@@ -134,7 +144,7 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
                 isComplete = false;
             }
         }
-        stagedBlocks.publish();
+        finishBatch();
         return isComplete && queue.isDue(cut);
     }
 }
