@@ -29,6 +29,8 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private static final int MIN_BLOB_BYTES = 16 << 10;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int TARGET_SORTED_RUN_COUNT = 8;
+    /** A sorted batch skips fewer keys in a small memtable, which saves a third of its cost. */
+    private static final int MEMTABLES_PER_FLUSH = 4;
 
     static {
         RocksDB.loadLibrary();
@@ -65,8 +67,9 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(createTableConfig())
                 .setWriteBufferManager(writeBuffers)
-                .setWriteBufferSize(Math.clamp(memoryBytes / 8, MEBIBYTE, 64 * MEBIBYTE))
-                .setMaxWriteBufferNumber(4)
+                .setWriteBufferSize(Math.clamp(memoryBytes / 8, MEBIBYTE, 64 * MEBIBYTE) / MEMTABLES_PER_FLUSH)
+                .setMinWriteBufferNumberToMerge(MEMTABLES_PER_FLUSH)
+                .setMaxWriteBufferNumber(3 * MEMTABLES_PER_FLUSH)
                 // Every INSERT looks up an absent key, which this filter answers without a skip list search.
                 .setMemtablePrefixBloomSizeRatio(0.03)
                 .setMemtableWholeKeyFiltering(true)
