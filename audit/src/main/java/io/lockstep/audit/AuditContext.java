@@ -10,22 +10,28 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.sql.executor.MemoryPool;
-import java.util.concurrent.Executor;
 
 /**
  * The collaborators of the audits on one event loop.
  *
- * @param throttledExecutor runs the slices of all background audits on {@code loop}
+ * @param backgroundExecutor runs the slices of all background audits on {@code loop}
+ * @param detailedExecutor the same for detailed audits
  */
 record AuditContext(
         NodeRuntime runtime,
         Address address,
         EventLoop loop,
-        Executor throttledExecutor,
+        ThrottledExecutor backgroundExecutor,
+        ThrottledExecutor detailedExecutor,
         ClusterView cluster,
         ControllerClient controller,
         ShardScanner scanner,
         ViewClient views,
         ViewAuditClient replicas,
         AuditClient workers,
-        MemoryPool memory) {}
+        MemoryPool memory) {
+
+    ThrottledExecutor getExecutor(boolean isBackground) {
+        return isBackground ? backgroundExecutor : detailedExecutor;
+    }
+}

@@ -17,6 +17,8 @@ import java.util.List;
 
 /** The audit of one node: its workers, and the scheduler of the continuous audit. */
 public final class AuditHost {
+    private static final double BACKGROUND_CPU_SHARE = 0.02;
+
     private AuditHost() {}
 
     public static void start(NodeRuntime runtime, ClusterView cluster, long memoryBudgetBytes) {
@@ -33,7 +35,9 @@ public final class AuditHost {
                         runtime,
                         Service.AUDIT.addressOn(runtime.nodeId(), lane),
                         loop,
-                        new ThrottledExecutor(loop),
+                        new ThrottledExecutor(loop, () -> BACKGROUND_CPU_SHARE),
+                        new ThrottledExecutor(
+                                loop, new AdaptiveCpuShare(loop, runtime.loop(Service.SHARD.lane()))::getShare),
                         cluster,
                         new ControllerClient(runtime, lane, cluster),
                         new ShardScanner(runtime, lane, cluster),

@@ -10,15 +10,15 @@ enum AuditMode {
      * digests, and cannot name the differing rows.
      */
     BACKGROUND,
-    /** Runs at full speed and names the differing rows. */
+    /** Runs as fast as the load of each node allows, and names the differing rows. */
     DETAILED;
 
-    boolean isThrottled() {
+    boolean isBackground() {
         return this == BACKGROUND;
     }
 
     /** Returns a worker on {@code nodeId}. All background jobs use the same one, and so share its CPU budget. */
     Address getWorker(int nodeId, long ordinal) {
-        return AuditPlacement.getWorker(nodeId, isThrottled() ? 0 : ordinal);
+        return AuditPlacement.getWorker(nodeId, isBackground() ? 0 : ordinal);
     }
 }

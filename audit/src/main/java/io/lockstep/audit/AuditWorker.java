@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.audit.AuditJob;
@@ -27,7 +28,8 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     /** The workers of a reference query start at slightly different times. */
     private static final long UNKNOWN_JOB_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
-    private static final long THROTTLED_PAGE_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+    /** About what a replica spends on one page of row hashes. */
+    private static final long REPLICA_PAGE_NANOS = MICROSECONDS.toNanos(200);
 
     private final AuditContext context;
     private final Map<Long, Job> jobsById = new HashMap<>();
@@ -114,7 +116,8 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
                                     job.columnCount(),
                                     job.cut(),
                                     job.bucketCount(),
-                                    job.isThrottled() ? THROTTLED_PAGE_PAUSE_NANOS : 0,
+                                    () -> context.getExecutor(job.isBackground())
+                                            .computePauseNanos(REPLICA_PAGE_NANOS),
                                     digests -> finish(new AuditMessage.Digested(digests.encode(), List.of())),
                                     this::fail);
                 case AuditJob.DigestReference job -> {

@@ -39,7 +39,7 @@ record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut c
                         workerByShard.stream().map(workers::indexOf).toList(),
                         bucketCount,
                         sampledBuckets,
-                        mode.isThrottled()));
+                        mode.isBackground()));
         List<Cancellable> jobs = new ArrayList<>();
         Cancellable allJobs = () -> jobs.forEach(Cancellable::cancel);
         Runnable countdown = Steps.createCountdown(workers.size(), onEnd);
@@ -68,7 +68,7 @@ record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut c
                 .flatMap(shard -> shard.hostNodeIds().stream())
                 .distinct()
                 .count();
-        int laneCount = mode.isThrottled()
+        int laneCount = mode.isBackground()
                 ? 1
                 : Math.clamp(TARGET_WORKER_COUNT / nodeCount, 1, AuditPlacement.WORKERS_PER_NODE);
         Multiset<Integer> assignedNodeIds = HashMultiset.create();

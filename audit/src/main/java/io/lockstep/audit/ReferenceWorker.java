@@ -7,7 +7,6 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.runtime.Cancellable;
-import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
@@ -35,7 +34,9 @@ final class ReferenceWorker {
     private static final int MAX_SAMPLE_BYTES = 32 << 20;
 
     /** Between two pauses the CPU caches are lost, and a row operation takes 2 to 4 microseconds on a busy node. */
-    private static final int THROTTLED_SLICE_WORK_UNITS = 96;
+    private static final int BACKGROUND_SLICE_WORK_UNITS = 96;
+
+    private static final int DETAILED_SLICE_WORK_UNITS = 384;
 
     private final AuditContext context;
     private final long jobId;
@@ -131,11 +132,12 @@ final class ReferenceWorker {
     }
 
     private RowSource execute(Plan fragment) {
-        Disk disk = context.runtime().disk();
-        ExecutionResources resources = job.isThrottled()
-                ? new ExecutionResources(
-                        context.loop(), disk, context.memory(), context.throttledExecutor(), THROTTLED_SLICE_WORK_UNITS)
-                : new ExecutionResources(context.loop(), disk, context.memory());
+        var resources = new ExecutionResources(
+                context.loop(),
+                context.runtime().disk(),
+                context.memory(),
+                context.getExecutor(job.isBackground()),
+                job.isBackground() ? BACKGROUND_SLICE_WORK_UNITS : DETAILED_SLICE_WORK_UNITS);
         return new QueryExecution(fragment, EvaluationContext.EMPTY, this::openScan, resources);
     }
 
@@ -146,7 +148,7 @@ final class ReferenceWorker {
                             job.cut(),
                             PortableContext.NONE,
                             shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
-                            job.isThrottled() ? TableScans.Prefetch.MINIMAL : TableScans.Prefetch.LOCAL)
+                            job.isBackground() ? TableScans.Prefetch.MINIMAL : TableScans.Prefetch.LOCAL)
                     .openScan(query);
         }
         int exchangeIndex = DistributedPlan.getExchangeIndex(query.scan());

@@ -32,7 +32,7 @@ final class ReplicaCheck {
 
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-    private static final long THROTTLED_STORAGE_PAUSE_NANOS = MILLISECONDS.toNanos(50);
+    private static final long BACKGROUND_STORAGE_PAUSE_NANOS = MILLISECONDS.toNanos(50);
 
     private final AuditContext context;
     private final DataflowDefinition definition;
@@ -80,7 +80,7 @@ final class ReplicaCheck {
                 .runJob(
                         mode.getWorker(replica.nodeId(), definition.id() + replica.partition()),
                         new AuditJob.DigestReplica(
-                                replica, definition.plan().types().size(), cut, bucketCount, mode.isThrottled()),
+                                replica, definition.plan().types().size(), cut, bucketCount, mode.isBackground()),
                         AuditMessage.Digested.class,
                         result -> {
                             digests = RowDigests.createEmpty(bucketCount);
@@ -129,7 +129,7 @@ final class ReplicaCheck {
         context.replicas()
                 .verifyStorage(
                         replica,
-                        mode.isThrottled() ? THROTTLED_STORAGE_PAUSE_NANOS : 0,
+                        mode.isBackground() ? BACKGROUND_STORAGE_PAUSE_NANOS : 0,
                         isEqual -> {
                             isStorageDamaged = !isEqual;
                             onDone.run();

@@ -7,10 +7,10 @@ import io.lockstep.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 
 /** Runs tasks on a loop one at a time, and pauses between them to limit their share of its time. */
 final class ThrottledExecutor implements Executor {
-    private static final int CPU_PERCENT = 2;
 
     /** Shorter pauses would spend the budget on waking the thread. */
     private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(10);
@@ -19,14 +19,21 @@ final class ThrottledExecutor implements Executor {
     private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(1);
 
     private final EventLoop loop;
+    private final DoubleSupplier cpuShare;
 
     /** The first task is running or scheduled. A query execution submits one slice at a time, which bounds the queue. */
     private final Queue<Runnable> tasks = new ArrayDeque<>();
 
     private long pendingPauseNanos;
 
-    ThrottledExecutor(EventLoop loop) {
+    ThrottledExecutor(EventLoop loop, DoubleSupplier cpuShare) {
         this.loop = loop;
+        this.cpuShare = cpuShare;
+    }
+
+    /** Returns the pause that must follow {@code workNanos} of work. */
+    long computePauseNanos(long workNanos) {
+        return (long) (workNanos * (1 / cpuShare.getAsDouble() - 1));
     }
 
     @Override
@@ -50,7 +57,7 @@ final class ThrottledExecutor implements Executor {
         long startNanos = loop.nowNanos();
         tasks.element().run();
         tasks.remove();
-        pendingPauseNanos += (loop.nowNanos() - startNanos) * (100 - CPU_PERCENT) / CPU_PERCENT;
+        pendingPauseNanos += computePauseNanos(loop.nowNanos() - startNanos);
         if (!tasks.isEmpty()) {
             scheduleFirstTask();
         }

@@ -191,8 +191,8 @@ class ViewRecoveryTest {
 
         RowDigests actual = views.call(
                 GATEWAY_NODE_ID,
-                (_, onResult) ->
-                        audit.computeDigests(REPLICA, columnCount, 1, 16, 0, onResult, ViewRecoveryTest::throwError));
+                (_, onResult) -> audit.computeDigests(
+                        REPLICA, columnCount, 1, 16, () -> 0, onResult, ViewRecoveryTest::throwError));
         List<Object[]> bucket = views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.readBucketRows(

@@ -12,7 +12,7 @@ public sealed interface AuditJob {
     record VerifyRelation(int relationId) implements AuditJob {}
 
     /** Digests the rows that a replica on the worker's node serves. The caller pins {@code cut}. */
-    record DigestReplica(ReplicaId replica, int columnCount, long cut, int bucketCount, boolean isThrottled)
+    record DigestReplica(ReplicaId replica, int columnCount, long cut, int bucketCount, boolean isBackground)
             implements AuditJob {}
 
     /**
@@ -30,6 +30,6 @@ public sealed interface AuditJob {
             List<Integer> workerIndexByShard,
             int bucketCount,
             List<Integer> sampledBuckets,
-            boolean isThrottled)
+            boolean isBackground)
             implements AuditJob {}
 }

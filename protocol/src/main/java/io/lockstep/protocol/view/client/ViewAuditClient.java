@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -52,7 +53,7 @@ public final class ViewAuditClient {
             int columnCount,
             long cut,
             int bucketCount,
-            long pauseNanos,
+            LongSupplier pauseNanos,
             Consumer<RowDigests> onSuccess,
             Consumer<SqlError> onError) {
         RowDigests digests = RowDigests.createEmpty(bucketCount);
@@ -92,7 +93,8 @@ public final class ViewAuditClient {
         };
         byte[] shape = encodeShape(replica, columnCount, buckets);
         return startScan(
-                new Scan(replica, shape, 0, addPage, () -> onSuccess.accept(rows), onError, new AtomicBoolean()), cut);
+                new Scan(replica, shape, () -> 0, addPage, () -> onSuccess.accept(rows), onError, new AtomicBoolean()),
+                cut);
     }
 
     /** Reports whether the stored copies of the cached blocks, which a digest does not read, equal the memory. */
@@ -109,7 +111,7 @@ public final class ViewAuditClient {
     private record Scan(
             ReplicaId replica,
             byte[] shape,
-            long pauseNanos,
+            LongSupplier pauseNanos,
             Predicate<Page> addPage,
             Runnable onEnd,
             Consumer<SqlError> onError,
@@ -133,7 +135,7 @@ public final class ViewAuditClient {
             Page page = ((ViewMessage.Rows) response).page();
             ReadRequest next = page.next();
             if (scan.addPage().test(page) && next != null) {
-                loop.schedule(scan.pauseNanos(), () -> readPages(scan, next));
+                loop.schedule(scan.pauseNanos().getAsLong(), () -> readPages(scan, next));
             } else {
                 scan.onEnd().run();
             }
