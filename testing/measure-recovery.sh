@@ -13,20 +13,20 @@ node_pid=$(cat "$data_directory/node-2.pid")
 hosts=127.0.0.1:${port:?},127.0.0.1:$((port + 1))
 
 case $fault in
-  crash)
-    hosts+=,127.0.0.1:$((port + 2))
-    signal=KILL
-    repair_command=("$lockstep" cluster start --data-dir "$data_directory")
-    ;;
-  pause)
-    # The benchmark has no socket timeout, so it sends the whole load through the other two nodes.
-    signal=STOP
-    repair_command=(kill -CONT "$node_pid")
-    ;;
-  *)
-    echo "the fault must be crash or pause, not $fault" >&2
-    exit 2
-    ;;
+crash)
+  hosts+=,127.0.0.1:$((port + 2))
+  signal=KILL
+  repair_command=("$lockstep" cluster start --data-dir "$data_directory")
+  ;;
+pause)
+  # The benchmark has no socket timeout, so it sends the whole load through the other two nodes.
+  signal=STOP
+  repair_command=(kill -CONT "$node_pid")
+  ;;
+*)
+  echo "the fault must be crash or pause, not $fault" >&2
+  exit 2
+  ;;
 esac
 
 warmup_seconds=${WARMUP_SECONDS:-60}
