@@ -59,8 +59,8 @@ Under the [full fault schedule](fault-testing.md), 36% of the background load ti
   Timeouts in the first 170 s fell from about 205,000 to 42,000, in one run each on different commits, but the queue remained. The
   likelier cause is the test: its hottest account has the key value 1, as do the benchmark's hottest product and customer. A lock
   covers a value in all tables, so the recorder's interactive transactions block both, and the benchmark's connections collect there.
-- **Unexplained:** token reads took up to 12 s for 10 s after the first node's restart. A connection serves token reads one at a
-  time, so any that need a hop to another node can build such a backlog.
+- **Unexplained:** token reads took up to 12 s for 10 s, soon after the first node's restart and during the drain of another.
+  A connection serves token reads one at a time, so any that need a hop to another node can build such a backlog.
 - After the power loss of all nodes, the benchmark had under a tenth of its writes until its end, 25 s after SQL was available again.
   In the void run, most nodes were `up` 56 s after their start.
 

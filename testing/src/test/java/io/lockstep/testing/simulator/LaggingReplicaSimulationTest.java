@@ -10,11 +10,12 @@ import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.Simulation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Reads while one view node receives no frames. Nodes 3 and 4 hold the views, and nodes 0 to 2 everything else. */
+/** Reads through a view node that is slow or stalled. Nodes 3 and 4 hold the views, and nodes 0 to 2 everything else. */
 class LaggingReplicaSimulationTest {
     private static final int ITEM_COUNT = 8;
 
@@ -47,6 +48,35 @@ class LaggingReplicaSimulationTest {
 
         assertThat(rows).containsExactly("0,-1");
         assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(50));
+    }
+
+    @Test
+    void restartedNodeDefersClientsUntilItsViewsHaveCaughtUp() {
+        startCluster(/* viewPartitions= */ 1, /* viewReplicas= */ 2);
+        simulation.node(3).crash();
+        stallReplica(3);
+        cluster.startNode(3);
+
+        writeFor(Duration.ofSeconds(3));
+        assertThat(cluster.getNode(3).shouldDeferClients()).isTrue();
+
+        simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE);
+        writeFor(Duration.ofSeconds(2));
+        assertThat(cluster.getNode(3).shouldDeferClients()).isFalse();
+    }
+
+    /** A simulated loop iteration takes 10 microseconds on average. */
+    @Test
+    void pipelinedTokensDoNotTakeALoopIterationEach() {
+        startCluster(/* viewPartitions= */ 1, /* viewReplicas= */ 2);
+        long startNanos = simulation.nowNanos();
+
+        executeSql(
+                3,
+                Collections.nCopies(1000, "SELECT set_config('lockstep.session', '', false)")
+                        .toArray(String[]::new));
+
+        assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(5));
     }
 
     private void startCluster(int viewPartitions, int viewReplicas) {
