@@ -21,6 +21,10 @@ final class ActiveRequest {
     final Request message;
     final Address sender;
     final long sizeBytes;
+
+/** Whether {@link #sizeBytes} counts against the admission limit. */
+boolean admitted;
+
     private final ResponseCache.ClientRequests client;
 
     ActiveRequest(Request message, Address sender, ResponseCache.ClientRequests client) {

@@ -22,6 +22,7 @@ public final class ResponseCache {
                 new Long2ObjectLinkedOpenHashMap<>(4);
 
         private long lowestPendingSequence;
+@Nullable Address address;
 
         /** Marks {@code request} as running, or returns false if it is a duplicate. */
         boolean start(Request request) {
@@ -83,7 +84,11 @@ public final class ResponseCache {
         return client;
     }
 
-    /** A running request is not in the replicated history yet, so forgetting it would let its duplicate run too. */
+    List<Address> listWaitingClients() {
+return clients.values().stream().filter(client -> client.results.containsValue(null)).map(client -> requireNonNull(client.address)).toList();
+}
+
+/** A running request is not in the replicated history yet, so forgetting it would let its duplicate run too. */
     private void evictOldestIdleClient() {
         for (Iterator<ClientRequests> candidates = clients.values().iterator(); candidates.hasNext(); ) {
             if (!candidates.next().results.containsValue(null)) {

@@ -30,7 +30,7 @@ public final class ShardLeader {
     private final ResponseCache responses;
     private final LeaderLog log;
     private final TransactionManager transactions;
-    private final Set<ActiveRequest> activeRequests = new LinkedHashSet<>();
+    private long activeRequestBytes;
 
     public ShardLeader(
             LeaderServices services, ReplicatedGroup group, AppliedState state, long term, ResponseCache responses) {
@@ -52,7 +52,8 @@ public final class ShardLeader {
     public void onRequest(Address sender, Request message) {
         ResponseCache.ClientRequests client = responses.getClient(
                 message.clientId(), () -> group.lastPosition().index());
-        if (!client.start(message)) {
+        client.address = sender;
+if (!client.start(message)) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {
                 services.sendResponse(sender, term, message.sequence(), result);
@@ -124,10 +125,15 @@ public final class ShardLeader {
                                     "shard " + state.shardId() + " is overloaded or its disk is full")));
             return false;
         }
-        activeRequests.add(request);
-        services.activeRequestBytes += request.sizeBytes;
-        return true;
-    }
+        request.admitted = true;
+addActiveRequestBytes(request.sizeBytes);
+return true;
+}
+
+private void addActiveRequestBytes(long byteCount) {
+activeRequestBytes += byteCount;
+services.activeRequestBytes += byteCount;
+}
 
     private void dispatch(ActiveRequest request, List<CompiledPlan> plans) {
         switch (request.message.operation()) {
@@ -178,8 +184,9 @@ public final class ShardLeader {
     }
 
     private void respond(ActiveRequest request, ShardResult result) {
-        if (activeRequests.remove(request)) {
-            services.activeRequestBytes -= request.sizeBytes;
+        if (request.admitted) {
+request.admitted = false;
+addActiveRequestBytes(-request.sizeBytes);
         }
         request.rememberResult(result);
         services.sendResponse(request.sender, term, request.message.sequence(), result);
@@ -207,12 +214,10 @@ public final class ShardLeader {
         log.close();
         transactions.close();
         services.leaderCount--;
-        activeRequests.forEach(request -> services.activeRequestBytes -= request.sizeBytes);
-        activeRequests.stream()
-                .map(request -> request.sender)
-                .distinct()
+        addActiveRequestBytes(-activeRequestBytes);
+responses.listWaitingClients()
                 .forEach(sender -> services.endpoint.send(
                         sender, new ShardMessage.LeaderStatus(state.shardId(), ReplicatedGroup.NO_LEADER, term)));
-        activeRequests.clear();
+        
     }
 }
