@@ -47,6 +47,7 @@ public final class RaftHost implements ReplicationHost {
     private final IntSet joiningGroupIds = new IntOpenHashSet();
     private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
     private final Queue<Runnable> roundStartTasks = new ArrayDeque<>();
+    private final RoundIntervals intervals = new RoundIntervals();
     private final RoundPacer pacer;
     private boolean passScheduled;
     private @Nullable Cancellable passTimer;
@@ -166,7 +167,7 @@ public final class RaftHost implements ReplicationHost {
 
     @Override
     public void setMinimumRoundInterval(long intervalNanos) {
-        pacer.setMinimumInterval(intervalNanos);
+        intervals.setMinimumInterval(intervalNanos);
     }
 
     void runAtRoundStart(Runnable task) {
@@ -232,7 +233,7 @@ public final class RaftHost implements ReplicationHost {
                 .intStream()
                 .allMatch(groupId -> groups.get(groupId).isCaughtUp() || joiningGroupIds.contains(groupId));
         wal.tick();
-        pacer.tick(wal.appendedEntryCount());
+        pacer.setInterval(intervals.computeNextInterval(wal.appendedEntryCount(), loop.cpuNanos()));
         schedulePass();
         loop.schedule(RaftTiming.TICK_NANOS, this::tick);
     }

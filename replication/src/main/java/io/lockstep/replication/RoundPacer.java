@@ -1,29 +1,17 @@
 package io.lockstep.replication;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.lockstep.runtime.Address;
 import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Divides replication under load into rounds. An fsync and a message cost the same however few entries they carry, so
- * the interval between rounds grows with the entry rate. A lightly loaded node never waits.
+ * Divides replication under load into rounds. {@link RoundIntervals} chooses how far apart they are.
  *
  * <p>Peers keep their rounds aligned by a logical clock: a node that receives entries of a later round starts that
  * round at once. Each node sends its proposals, waits for those of its peers, and syncs all of them together, so an
  * entry waits for a round only at its leader. journal/write-rounds.md has the measurements.
  */
 final class RoundPacer implements RoundSchedule {
-    private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
-
-    /** 3,000 entries per second, more than one client that writes in a loop produces. */
-    private static final long UNPACED_ENTRIES_PER_TICK = 300;
-
-    private static final long INTERVAL_NANOS_PER_ENTRY_PER_TICK = 5_000;
-
-    /** 500 entries per second, from which the minimum interval applies. */
-    private static final long BUSY_ENTRIES_PER_TICK = 50;
 
     /** Limits both the wait for a slow peer and the extra fsyncs that its entries then cause. */
     private static final int MAX_SYNCS_PER_ROUND = 3;
@@ -32,8 +20,7 @@ final class RoundPacer implements RoundSchedule {
     private final Set<Address> awaitedPeers = new HashSet<>();
 
     private final Set<Address> activePeers = new HashSet<>();
-    private long entryCountAtLastTick;
-    private long minimumIntervalNanos;
+
     private long intervalNanos;
     private long round;
     private long roundStartNanos;
@@ -46,18 +33,8 @@ final class RoundPacer implements RoundSchedule {
         syncDeadlineNanos = nowNanos;
     }
 
-    /** Takes the number of entries appended since the start. */
-    void tick(long entryCount) {
-        long excessCount = entryCount - entryCountAtLastTick - UNPACED_ENTRIES_PER_TICK;
-        intervalNanos = Math.clamp(excessCount * INTERVAL_NANOS_PER_ENTRY_PER_TICK, 0, MAX_INTERVAL_NANOS);
-        if (entryCount - entryCountAtLastTick > BUSY_ENTRIES_PER_TICK) {
-            intervalNanos = Math.max(intervalNanos, minimumIntervalNanos);
-        }
-        entryCountAtLastTick = entryCount;
-    }
-
-    void setMinimumInterval(long nanos) {
-        minimumIntervalNanos = nanos;
+    void setInterval(long nanos) {
+        intervalNanos = nanos;
     }
 
     long round() {

@@ -16,6 +16,11 @@ public interface EventLoop extends Executor {
     /** Returns microseconds since the Unix epoch. It may jump in either direction. */
     long wallClockMicros();
 
+    /** Returns the CPU time that this loop has used. Tasks of a simulated loop take none. */
+    default long cpuNanos() {
+        return 0;
+    }
+
     RandomGenerator random();
 
     /** Queues {@code task}. Tasks from one thread run in order; pending IO gets a turn before a requeued task. */

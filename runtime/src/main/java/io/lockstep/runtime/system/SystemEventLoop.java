@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -23,6 +25,8 @@ import java.util.random.RandomGenerator;
  * flushes after each kind of task.
  */
 final class SystemEventLoop implements EventLoop {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     /** Lets a message pass through the roles of one loop without waiting for low-priority tasks at each. */
     private static final int ROUNDS_BEFORE_LOW_PRIORITY = 3;
 
@@ -70,6 +74,11 @@ final class SystemEventLoop implements EventLoop {
     @Override
     public long wallClockMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public long cpuNanos() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

@@ -22,8 +22,8 @@ final class ActiveRequest {
     final Address sender;
     final long sizeBytes;
 
-/** Whether {@link #sizeBytes} counts against the admission limit. */
-boolean admitted;
+    /** Whether {@link #sizeBytes} counts against the admission limit. */
+    boolean admitted;
 
     private final ResponseCache.ClientRequests client;
 

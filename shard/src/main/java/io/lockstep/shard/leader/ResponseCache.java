@@ -1,9 +1,13 @@
 package io.lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.Address;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +26,9 @@ public final class ResponseCache {
                 new Long2ObjectLinkedOpenHashMap<>(4);
 
         private long lowestPendingSequence;
-@Nullable Address address;
+
+        @Nullable
+        Address address;
 
         /** Marks {@code request} as running, or returns false if it is a duplicate. */
         boolean start(Request request) {
@@ -85,10 +91,13 @@ public final class ResponseCache {
     }
 
     List<Address> listWaitingClients() {
-return clients.values().stream().filter(client -> client.results.containsValue(null)).map(client -> requireNonNull(client.address)).toList();
-}
+        return clients.values().stream()
+                .filter(client -> client.results.containsValue(null))
+                .map(client -> requireNonNull(client.address))
+                .toList();
+    }
 
-/** A running request is not in the replicated history yet, so forgetting it would let its duplicate run too. */
+    /** A running request is not in the replicated history yet, so forgetting it would let its duplicate run too. */
     private void evictOldestIdleClient() {
         for (Iterator<ClientRequests> candidates = clients.values().iterator(); candidates.hasNext(); ) {
             if (!candidates.next().results.containsValue(null)) {

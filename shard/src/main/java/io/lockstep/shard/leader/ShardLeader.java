@@ -17,9 +17,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Deduplicates, admits, dispatches and answers the requests for one shard during one period of leadership. */
 public final class ShardLeader {
@@ -53,7 +51,7 @@ public final class ShardLeader {
         ResponseCache.ClientRequests client = responses.getClient(
                 message.clientId(), () -> group.lastPosition().index());
         client.address = sender;
-if (!client.start(message)) {
+        if (!client.start(message)) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {
                 services.sendResponse(sender, term, message.sequence(), result);
@@ -126,14 +124,14 @@ if (!client.start(message)) {
             return false;
         }
         request.admitted = true;
-addActiveRequestBytes(request.sizeBytes);
-return true;
-}
+        addActiveRequestBytes(request.sizeBytes);
+        return true;
+    }
 
-private void addActiveRequestBytes(long byteCount) {
-activeRequestBytes += byteCount;
-services.activeRequestBytes += byteCount;
-}
+    private void addActiveRequestBytes(long byteCount) {
+        activeRequestBytes += byteCount;
+        services.activeRequestBytes += byteCount;
+    }
 
     private void dispatch(ActiveRequest request, List<CompiledPlan> plans) {
         switch (request.message.operation()) {
@@ -185,8 +183,8 @@ services.activeRequestBytes += byteCount;
 
     private void respond(ActiveRequest request, ShardResult result) {
         if (request.admitted) {
-request.admitted = false;
-addActiveRequestBytes(-request.sizeBytes);
+            request.admitted = false;
+            addActiveRequestBytes(-request.sizeBytes);
         }
         request.rememberResult(result);
         services.sendResponse(request.sender, term, request.message.sequence(), result);
@@ -215,9 +213,9 @@ addActiveRequestBytes(-request.sizeBytes);
         transactions.close();
         services.leaderCount--;
         addActiveRequestBytes(-activeRequestBytes);
-responses.listWaitingClients()
+        responses
+                .listWaitingClients()
                 .forEach(sender -> services.endpoint.send(
                         sender, new ShardMessage.LeaderStatus(state.shardId(), ReplicatedGroup.NO_LEADER, term)));
-        
     }
 }

@@ -1,0 +1,45 @@
+package io.lockstep.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.replication.raft.RaftTiming;
+import org.junit.jupiter.api.Test;
+
+class RoundIntervalsTest {
+    private final RoundIntervals intervals = new RoundIntervals();
+    private long entryCount;
+    private long cpuNanos;
+
+    @Test
+    void growsWithTheEntryRate() {
+        assertThat(runTicks(2_000, 0.2)).isZero();
+        assertThat(runTicks(7_000, 0.2)).isEqualTo(MILLISECONDS.toNanos(2));
+        assertThat(runTicks(100_000, 0.2)).isEqualTo(RoundIntervals.MAX_INTERVAL_NANOS);
+    }
+
+    @Test
+    void followsTheUtilizationOfTheLoop() {
+        assertThat(runTicks(2_000, 0.6)).isStrictlyBetween(0L, RoundIntervals.MAX_INTERVAL_NANOS);
+        assertThat(runTicks(2_000, 0.9)).isEqualTo(RoundIntervals.MAX_INTERVAL_NANOS);
+        assertThat(runTicks(2_000, 0.2)).isZero();
+    }
+
+    @Test
+    void rareEntriesNeverWait() {
+        intervals.setMinimumInterval(MILLISECONDS.toNanos(8));
+
+        assertThat(runTicks(400, 1)).isZero();
+        assertThat(runTicks(600, 0)).isEqualTo(MILLISECONDS.toNanos(8));
+    }
+
+    private long runTicks(long entriesPerSecond, double utilization) {
+        long intervalNanos = 0;
+        for (int tick = 0; tick < 20; tick++) {
+            entryCount += entriesPerSecond / 10;
+            cpuNanos += (long) (utilization * RaftTiming.TICK_NANOS);
+            intervalNanos = intervals.computeNextInterval(entryCount, cpuNanos);
+        }
+        return intervalNanos;
+    }
+}
