@@ -151,11 +151,6 @@ public final class RaftHost implements ReplicationHost {
     }
 
     @Override
-    public RoundSchedule roundSchedule() {
-        return pacer;
-    }
-
-    @Override
     public void scheduleBeforeRound(long delayNanos, Runnable task) {
         long earliestDelayNanos = delayNanos - pacer.intervalNanos() / 2;
         if (earliestDelayNanos > 0) {

@@ -56,8 +56,6 @@ public interface ReplicationHost {
     /** Returns false while the disk lags or is almost full. Refuse client writes then; {@code propose} never does. */
     boolean hasWriteCapacity();
 
-    RoundSchedule roundSchedule();
-
     /** Sets the least interval between rounds while this host is busy. */
     void setMinimumRoundInterval(long intervalNanos);
 

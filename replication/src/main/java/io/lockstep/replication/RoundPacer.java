@@ -11,7 +11,7 @@ import java.util.Set;
  * round at once. Each node sends its proposals, waits for those of its peers, and syncs all of them together, so an
  * entry waits for a round only at its leader. journal/write-rounds.md has the measurements.
  */
-final class RoundPacer implements RoundSchedule {
+final class RoundPacer {
 
     /** Limits both the wait for a slow peer and the extra fsyncs that its entries then cause. */
     private static final int MAX_SYNCS_PER_ROUND = 3;
@@ -41,13 +41,11 @@ final class RoundPacer implements RoundSchedule {
         return round;
     }
 
-    @Override
-    public long intervalNanos() {
+    long intervalNanos() {
         return intervalNanos;
     }
 
-    @Override
-    public long computeRoundDelayNanos(long nowNanos) {
+    long computeRoundDelayNanos(long nowNanos) {
         return peerStartedRound ? 0 : Math.clamp(roundStartNanos + intervalNanos - nowNanos, 0, intervalNanos);
     }
 

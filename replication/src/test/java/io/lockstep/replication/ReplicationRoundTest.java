@@ -33,7 +33,7 @@ class ReplicationRoundTest {
 
         LongSummaryStatistics latencies = proposeEntries(10_000, MICROSECONDS.toNanos(50));
 
-        long intervalNanos = cluster.getHost(0).roundSchedule().intervalNanos();
+        long intervalNanos = RoundIntervals.MAX_INTERVAL_NANOS;
         long roundCount = MILLISECONDS.toNanos(500) / intervalNanos;
         assertThat(cluster.simulation.node(0).disk().syncCount() - syncCount).isBetween(roundCount - 1, roundCount + 1);
         assertThat(latencies.getCount()).isGreaterThan(9800);
@@ -45,7 +45,7 @@ class ReplicationRoundTest {
         proposeEntries(5000, MICROSECONDS.toNanos(50));
         cluster.simulation.node(2).crash();
         proposeEntries(400, MICROSECONDS.toNanos(50));
-        long intervalNanos = cluster.getHost(0).roundSchedule().intervalNanos();
+        long intervalNanos = RoundIntervals.MAX_INTERVAL_NANOS;
 
         LongSummaryStatistics latencies = proposeEntries(3000, MICROSECONDS.toNanos(50));
 
@@ -57,7 +57,6 @@ class ReplicationRoundTest {
     void lightlyLoadedNodeDoesNotWait() {
         LongSummaryStatistics latencies = proposeEntries(1000, MICROSECONDS.toNanos(500));
 
-        assertThat(cluster.getHost(0).roundSchedule().intervalNanos()).isZero();
         assertThat(latencies.getAverage()).isBetween(1.0, (double) MILLISECONDS.toNanos(2));
     }
 

@@ -23,9 +23,6 @@ public sealed interface Operation {
             List<byte[]> plans,
             StatementOptions options)
             implements Operation {
-        boolean isWholeTransaction() {
-            return mode == Mode.COMMIT && keptStatementCount < 0;
-        }
 
         Execute withPlans(List<byte[]> encodedPlans) {
             return new Execute(mode, transactionId, keptStatementCount, shardKeys, calls, encodedPlans, options);

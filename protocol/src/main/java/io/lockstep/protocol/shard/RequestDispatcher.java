@@ -20,10 +20,8 @@ import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -38,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * cannot commit after the client has been told that the request failed.
  */
 final class RequestDispatcher {
-    private static final int NO_LEADER = -1;
     private static final int MAX_SENT_PLAN_COUNT = 16_384;
     private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
     private static final long PROBE_AFTER_NANOS = MILLISECONDS.toNanos(200);
@@ -48,7 +45,7 @@ final class RequestDispatcher {
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(10);
     private static final long STALLED_AFTER_NANOS = SECONDS.toNanos(60);
 
-    private record SentPlan(int nodeId, UUID planId) {}
+    private record SentPlan(Address leader, UUID planId) {}
 
     private final ClusterView cluster;
     private final IntToLongFunction voterTerms;
@@ -56,7 +53,7 @@ final class RequestDispatcher {
     private final EventLoop loop;
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final Set<SentPlan> sentPlans = new HashSet<>();
-    private final Map<Address, CommitBatcher> batchers = new HashMap<>();
+
     private long clientId;
     private boolean tickScheduled;
 
@@ -139,10 +136,7 @@ final class RequestDispatcher {
     private final class Route {
         private final int shardId;
         private final Long2ObjectLinkedOpenHashMap<PendingRequest> pending = new Long2ObjectLinkedOpenHashMap<>();
-        private int leaderId = NO_LEADER;
-
-        /** Leads to the most recent leader. */
-        private @Nullable CommitBatcher batcher;
+        private @Nullable Address leaderAddress;
 
         private long term;
         private long lastSequence;
@@ -162,9 +156,9 @@ final class RequestDispatcher {
             pending.put(request.sequence, request);
             if (now - lastContactNanos > LEADER_TIMEOUT_NANOS && pending.size() == 1) {
                 // Sending to a node that died meanwhile would turn a certain failure into an unknown outcome.
-                leaderId = NO_LEADER;
+                leaderAddress = null;
             }
-            if (leaderId == NO_LEADER) {
+            if (leaderAddress == null) {
                 queryLeader(now);
             } else {
                 send(request, now);
@@ -192,12 +186,7 @@ final class RequestDispatcher {
                     request.knownIndex,
                     voterTerms.applyAsLong(shardId),
                     attachPlans(request));
-            // A transaction that already holds its lock must not delay the transactions that wait for it.
-            if (request.operation instanceof Operation.Execute execute && execute.isWholeTransaction()) {
-                requireNonNull(batcher).sendBeforeNextRound(message, now);
-            } else {
-                requireNonNull(batcher).sendNow(message);
-            }
+            endpoint.send(requireNonNull(leaderAddress), message);
         }
 
         private Operation attachPlans(PendingRequest request) {
@@ -206,8 +195,8 @@ final class RequestDispatcher {
             }
             boolean needsPlans = request.sendCount > 1;
             for (ShardStatement statement : request.statements) {
-                needsPlans |=
-                        sentPlans.add(new SentPlan(leaderId, statement.plan().id()));
+                needsPlans |= sentPlans.add(new SentPlan(
+                        requireNonNull(leaderAddress), statement.plan().id()));
             }
             if (needsPlans && request.operation instanceof Operation.Execute execute) {
                 return execute.withPlans(request.statements.stream()
@@ -223,7 +212,7 @@ final class RequestDispatcher {
             PendingRequest request = response.term() == term ? pending.remove(response.sequence()) : null;
             if (request != null) {
                 lastContactNanos = loop.nowNanos();
-                requireNonNull(batcher).recordSchedule(response, lastContactNanos);
+
                 knownIndex = Math.max(knownIndex, response.result().index());
                 request.callback.accept(response.result());
             }
@@ -231,23 +220,21 @@ final class RequestDispatcher {
 
         void onUnknownPlan(long sequence) {
             PendingRequest request = pending.get(sequence);
-            if (request != null && leaderId != NO_LEADER) {
+            if (request != null && leaderAddress != null) {
                 send(request, loop.nowNanos());
             }
         }
 
         void onLeaderStatus(Address sender, LeaderStatus status) {
-            int senderId = sender.nodeId();
             long now = loop.nowNanos();
-            if (status.leaderId() != senderId) {
-                if (senderId == leaderId) {
-                    leaderId = NO_LEADER;
+            if (status.leaderId() != sender.nodeId()) {
+                if (sender.equals(leaderAddress)) {
+                    leaderAddress = null;
                     queryLeader(now);
                 }
             } else if (status.term() >= term) {
                 boolean newTerm = status.term() > term;
-                leaderId = senderId;
-                batcher = batchers.computeIfAbsent(sender, _ -> new CommitBatcher(endpoint, sender));
+                leaderAddress = sender;
                 term = status.term();
                 lastContactNanos = now;
                 for (PendingRequest request : pending.values()) {
@@ -267,9 +254,9 @@ final class RequestDispatcher {
             long oldestAgeNanos = now - pending.get(pending.firstLongKey()).createdNanos;
             long silenceNanos = Math.min(oldestAgeNanos, now - lastContactNanos);
             if (silenceNanos > LEADER_TIMEOUT_NANOS) {
-                leaderId = NO_LEADER;
+                leaderAddress = null;
             }
-            if (leaderId == NO_LEADER || silenceNanos > PROBE_AFTER_NANOS) {
+            if (leaderAddress == null || silenceNanos > PROBE_AFTER_NANOS) {
                 queryLeader(now);
             }
             if (oldestAgeNanos >= RETRANSMIT_NANOS) {
@@ -282,7 +269,7 @@ final class RequestDispatcher {
                     || now - request.createdNanos > computeTimeoutNanos(request.operation)) {
                 pending.remove(request.sequence);
                 request.callback.accept(ShardResult.ofError(shardId, createUnavailableError(request)));
-            } else if (leaderId != NO_LEADER && now - request.retransmitNanos >= 0) {
+            } else if (leaderAddress != null && now - request.retransmitNanos >= 0) {
                 send(request, now);
             }
         }

@@ -34,9 +34,7 @@ public sealed interface ShardMessage extends Message {
             Operation operation)
             implements ShardMessage {}
 
-    /** Answers a request, and tells the client when the leader's next replication rounds start. */
-    record Response(long term, long sequence, ShardResult result, long roundDelayMicros, long roundIntervalMicros)
-            implements ShardMessage {}
+    record Response(long term, long sequence, ShardResult result) implements ShardMessage {}
 
     /** Asks the client to send the request again with its plans. */
     record UnknownPlan(int shardId, long sequence) implements ShardMessage {}

@@ -1,14 +1,8 @@
 package io.lockstep.shard.leader;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.ShardClient;
-import io.lockstep.protocol.shard.ShardMessage;
-import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.replication.ReplicationHost;
-import io.lockstep.replication.RoundSchedule;
-import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
@@ -58,18 +52,6 @@ public final class LeaderServices {
         this.commitCounter = runtime.metrics().counter("lockstep.shard.commits");
         this.overloadCounter = runtime.metrics().counter("lockstep.shard.overload.refusals");
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
-    }
-
-    void sendResponse(Address client, long term, long sequence, ShardResult result) {
-        RoundSchedule rounds = replication.roundSchedule();
-        endpoint.send(
-                client,
-                new ShardMessage.Response(
-                        term,
-                        sequence,
-                        result,
-                        NANOSECONDS.toMicros(rounds.computeRoundDelayNanos(loop.nowNanos())),
-                        NANOSECONDS.toMicros(rounds.intervalNanos())));
     }
 
     /** Returns the limit for one leader's row cache, and separately for its key filters. */

@@ -54,7 +54,7 @@ public final class ShardLeader {
         if (!client.start(message)) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {
-                services.sendResponse(sender, term, message.sequence(), result);
+                services.endpoint.send(sender, new ShardMessage.Response(term, message.sequence(), result));
             }
             return;
         }
@@ -187,7 +187,7 @@ public final class ShardLeader {
             addActiveRequestBytes(-request.sizeBytes);
         }
         request.rememberResult(result);
-        services.sendResponse(request.sender, term, request.message.sequence(), result);
+        services.endpoint.send(request.sender, new ShardMessage.Response(term, request.message.sequence(), result));
     }
 
     public void advanceCatalog(long version) {
