@@ -67,8 +67,7 @@ of the next read.
 | 1 | No token | 21-24 | 2.5-2.7 | 0.17-0.23 |
 
 At 13 reads per write, admission is within the noise, since the read in between has already waited for the cut. At one
-read per write it costs 14 to 25% of the throughput. Logged dependencies were not built; "no admission" is the most that
-they could gain.
+read per write it costs 14 to 25% of the throughput. [admission.md](admission.md) compares it with logged dependencies.
 
 ## Changes
 

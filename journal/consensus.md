@@ -41,5 +41,5 @@ A fixed interval would slow down a single client that writes in a loop.
 | 2 ms | 69 us | 2.6 ms | 13.5 us | 3.8 ms |
 | 3.4 ms | 55 us | 3.6 ms | 12.6 us | 5.2 ms |
 
-We chose 3 ms. Without pacing, 600,000 entries/s cost 5.6 us each. A first attempt gained under 10%, because the end of one fsync still
+We chose 3 ms; [write-rounds.md](write-rounds.md) later replaced this pacer. Without pacing, 600,000 entries/s cost 5.6 us each. A first attempt gained under 10%, because the end of one fsync still
 started the next at once.

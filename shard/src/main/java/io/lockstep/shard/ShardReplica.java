@@ -41,7 +41,7 @@ final class ShardReplica implements StateMachine {
     /** The log is kept for this many ticks, so that a recent cut can be scanned without having been pinned. */
     private static final int RETAINED_TICK_COUNT = 60;
 
-    /** What the replicas of a node share. */
+    /** What the replicas of a lane share. */
     record Context(
             int nodeId,
             Endpoint endpoint,

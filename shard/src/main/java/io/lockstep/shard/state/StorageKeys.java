@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of the state store that all shard replicas of a node share.
+ * The keys of the state store that the shard replicas of one lane share.
  *
  * <pre>
  * shard id (2 bytes), 0                                  applied position and catalog version
