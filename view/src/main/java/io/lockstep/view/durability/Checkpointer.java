@@ -10,6 +10,7 @@ import io.lockstep.storage.block.BlockStore;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.table.IndexTables;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ public final class Checkpointer {
     private final BlockStore store;
     private final FrameLog log;
     private final IndexTables tables;
-    private final long minLogBytes;
+    private final LongSupplier bufferBytes;
     private final BackgroundWriter logAppends;
     private final BackgroundWriter checkpointSlices;
     private final LogWriter logWriter;
@@ -58,14 +59,14 @@ public final class Checkpointer {
             FrameLog log,
             IndexTables tables,
             Checkpoint checkpoint,
-            long bufferBytes,
+            LongSupplier bufferBytes,
             Consumer<@Nullable Exception> onWriteFinished) {
         this.loop = loop;
         this.arena = arena;
         this.store = store;
         this.log = log;
         this.tables = tables;
-        minLogBytes = bufferBytes / 4;
+        this.bufferBytes = bufferBytes;
         nextDiskId = checkpoint.nextDiskId();
         checkpointPosition = checkpoint.position();
         durablePosition = checkpoint.position();
@@ -136,7 +137,7 @@ public final class Checkpointer {
     }
 
     private boolean isLogTooLong() {
-        if (bytesSinceCheckpoint < minLogBytes) {
+        if (bytesSinceCheckpoint < bufferBytes.getAsLong() / 4) {
             return false;
         }
         long checkpointCost = tables.sumOverBlockTables(

@@ -9,6 +9,7 @@ import io.lockstep.storage.block.BlockWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Collects the applied frames of one replica, and appends them to its {@link FrameLog} off the event loop. */
 final class LogWriter {
@@ -17,7 +18,7 @@ final class LogWriter {
     private final EventLoop loop;
     private final FrameLog log;
     private final BackgroundWriter writer;
-    private final long bufferBytes;
+    private final LongSupplier bufferBytes;
     private final Consumer<StreamPosition> onDurable;
     private List<Frame> unloggedFrames = new ArrayList<>();
     private long unloggedBytes;
@@ -29,7 +30,7 @@ final class LogWriter {
             EventLoop loop,
             FrameLog log,
             BackgroundWriter writer,
-            long bufferBytes,
+            LongSupplier bufferBytes,
             Consumer<StreamPosition> onDurable) {
         this.loop = loop;
         this.log = log;
@@ -40,7 +41,7 @@ final class LogWriter {
     }
 
     boolean isFull() {
-        return unloggedBytes >= bufferBytes;
+        return unloggedBytes >= bufferBytes.getAsLong();
     }
 
     void addFrame(Frame frame) {
@@ -62,7 +63,7 @@ final class LogWriter {
 
     void appendIfDue() {
         boolean isDue = loop.nowNanos() - lastWriteNanos >= INTERVAL_NANOS
-                || unloggedBytes >= Math.min(BlockWrite.SLICE_BYTES, bufferBytes / 4);
+                || unloggedBytes >= Math.min(BlockWrite.SLICE_BYTES, bufferBytes.getAsLong() / 4);
         if (!isDue || unloggedFrames.isEmpty() || writer.isRunning() || writer.isFailing()) {
             return;
         }

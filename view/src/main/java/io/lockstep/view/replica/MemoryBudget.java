@@ -45,8 +45,9 @@ public final class MemoryBudget {
         return reclaimer;
     }
 
+    /** Returns how many bytes of applied frames a replica may keep on the heap until they are logged. */
     long getFrameBufferBytes() {
-        return Math.clamp(budgetBytes / 32, 16 << 10, 32 << 20);
+        return Math.clamp(budgetBytes / Math.max(32, 8 * replicaCount), 16 << 10, 32 << 20);
     }
 
     /**

@@ -85,7 +85,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
                 log,
                 tables,
                 checkpoint,
-                context.memory().getFrameBufferBytes(),
+                context.memory()::getFrameBufferBytes,
                 this::onWriteFinished);
     }
 
