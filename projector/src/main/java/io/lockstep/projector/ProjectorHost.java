@@ -5,7 +5,7 @@ import io.lockstep.projector.stage.StageId;
 import io.lockstep.projector.state.CacheBudget;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.protocol.transfer.CheckpointServer;
@@ -29,12 +29,8 @@ public final class ProjectorHost {
     private final CheckpointServer checkpointServer;
 
     /** Starts the role. {@code memoryBytes} bounds the cached operator state and the unwritten output. */
-    public ProjectorHost(
-            NodeRuntime runtime,
-            StateStoreFactory stores,
-            ClusterView cluster,
-            StatusReporter reporter,
-            long memoryBytes) {
+    public ProjectorHost(NodeRuntime runtime, StateStoreFactory stores, ClusterView cluster, long memoryBytes) {
+
         store = ProjectorStore.open(stores);
         checkpointServer = new CheckpointServer(runtime.loop(Service.PROJECTOR.lane()), store, this::hasCheckpoint);
         // Each worker receives the shards' entries and writes to sockets by itself, so a small node has only one.
@@ -54,14 +50,17 @@ public final class ProjectorHost {
         runtime.metrics()
                 .more()
                 .counter("lockstep.projector.cache.misses", List.of(), cacheBudget, CacheBudget::missCount);
-        reporter.addProgressSource(
-                () -> workers.stream().flatMap(ProjectorWorker::listProgress).toList());
         var _ = RpcEndpoint.bind(runtime.network(), Service.PROJECTOR.addressOn(runtime.nodeId()), this::onRequest);
     }
 
     /** Returns whether every replica has reached the cut that was the latest when it started. Thread-safe. */
     public boolean isCaughtUp() {
         return workers.stream().allMatch(ProjectorWorker::isCaughtUp);
+    }
+
+    /** Thread-safe. */
+    public List<ReplicaProgress> listProgress() {
+        return workers.stream().flatMap(ProjectorWorker::listProgress).toList();
     }
 
     private void onRequest(Address sender, Message request, Consumer<Message> responder) {

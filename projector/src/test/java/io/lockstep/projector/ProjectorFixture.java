@@ -13,7 +13,6 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaProgress;
-import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.simulation.SimulatedNode;
@@ -40,7 +39,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -73,6 +71,7 @@ final class ProjectorFixture {
     private final MutableClusterView cluster;
     private Catalog catalog = Catalog.EMPTY;
     private Cut retainedCut;
+    private int compilerVersion = DataflowDefinition.COMPILER_VERSION;
 
     ProjectorFixture(long seed, long memoryBytes) {
         this(seed, memoryBytes, 1);
@@ -101,20 +100,9 @@ final class ProjectorFixture {
     }
 
     void startProjector(int nodeId, int loopCount) {
-        var reporter = new StatusReporter() {
-            @Override
-            public void reportCommit(int shardId, long term, long index, long catalogVersion) {}
-
-            @Override
-            public void addProgressSource(Supplier<List<ReplicaProgress>> source) {
-                progressSources.put(nodeId, source);
-            }
-
-            @Override
-            public void addCaughtUpCondition(BooleanSupplier condition) {}
-        };
         SimulatedNode node = simulation.node(nodeId);
-        var _ = new ProjectorHost(node.start(loopCount), node.stateStores(), cluster, reporter, memoryBytes);
+        var host = new ProjectorHost(node.start(loopCount), node.stateStores(), cluster, memoryBytes);
+        progressSources.put(nodeId, host::listProgress);
     }
 
     List<ReplicaProgress> getProgress(int nodeId) {
@@ -135,7 +123,8 @@ final class ProjectorFixture {
                 isFlat,
                 cluster.latestCut(),
                 projectorPartitions,
-                viewPartitions);
+                viewPartitions,
+                compilerVersion);
         var dataflow = new Dataflow(
                 definition,
                 IntStream.range(0, projectorPartitions)
@@ -177,6 +166,15 @@ final class ProjectorFixture {
 
     void closeMergedSpan() {
         updateMergedCuts(cuts -> cuts.closeAt(cluster.latestCut().number()));
+    }
+
+    void compactMergedSpans() {
+        updateMergedCuts(cuts -> cuts.compactBefore(cluster.latestCut().number() + 1));
+    }
+
+    /** Makes the views that are created from now on look as if another release had started them. */
+    void setCompilerVersion(int version) {
+        compilerVersion = version;
     }
 
     private void updateMergedCuts(UnaryOperator<MergedCuts> update) {

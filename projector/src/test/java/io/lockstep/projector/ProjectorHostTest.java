@@ -3,6 +3,8 @@ package io.lockstep.projector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.SeedRunner;
@@ -12,6 +14,8 @@ import io.lockstep.sql.SqlState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -86,7 +90,7 @@ class ProjectorHostTest {
         for (int cut = 0; cut < 40; cut++) {
             fixture.upsertRow("b", 1, null, null, "version " + cut);
             // Together these unreferenced rows exceed what a step holds back.
-            fixture.upsertRow("b", 2 + cut % 30, null, null, "x".repeat(1 << 20) + cut);
+            fixture.upsertRow("b", 2 + cut % 30, null, null, "x".repeat(256 << 10) + cut);
             fixture.publishCut();
         }
         fixture.closeMergedSpan();
@@ -152,6 +156,52 @@ class ProjectorHostTest {
         ProjectorFixture.PROJECTOR_NODE_IDS.forEach(nodeId -> eraseProjector(fixture, nodeId));
         fixture.simulation.runFor(CHECKPOINT_DURATION);
         assertThat(fixture.getProgress(1)).hasSize(2).allMatch(progress -> progress.failure() != null);
+    }
+
+    @Test
+    void onlyPartitionedDataflowsOfTheFirstReleaseRequestARebuild() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        fixture.setCompilerVersion(0);
+        fixture.createView(JOIN, false, 1, 1);
+        fixture.createView(JOIN, false, 1, 2);
+        fixture.createView(JOIN, false, 2, 1);
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(fixture.getProgress(1))
+                .filteredOn(progress -> progress.failure() != null)
+                .extracting(ReplicaProgress::dataflowId)
+                .containsOnly(2L, 3L);
+    }
+
+    @Test
+    void replicaThatMissedCompactedSpansCopiesItsSibling() {
+        var fixture = createFixtureWithoutHistory();
+        fixture.simulation.node(1).crash();
+        for (int span = 0; span < 2; span++) {
+            fixture.openMergedSpan();
+            for (int cut = 0; cut < 2; cut++) {
+                changeRandomRows(fixture, 100, 20);
+                fixture.publishCut();
+            }
+            fixture.closeMergedSpan();
+        }
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+        fixture.compactMergedSpans();
+        Set<Integer> copyingNodeIds = new TreeSet<>();
+        fixture.simulation.network().setInterceptor((sender, destination, message) -> {
+            if (destination.equals(Service.PROJECTOR.addressOn(2)) && !(message instanceof StreamMessage)) {
+                copyingNodeIds.add(sender.nodeId());
+            }
+            return message;
+        });
+
+        fixture.startProjector(1);
+        fixture.simulation.runFor(CHECKPOINT_DURATION);
+
+        assertThat(copyingNodeIds).containsExactly(1);
+        fixture.simulation.node(2).crash();
+        changeRandomRows(fixture, 100, 100);
+        fixture.assertViewsAreExact();
     }
 
     @Test

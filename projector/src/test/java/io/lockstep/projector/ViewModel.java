@@ -3,6 +3,7 @@ package io.lockstep.projector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.primitives.Ints;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
@@ -32,8 +33,8 @@ import java.util.stream.Stream;
 final class ViewModel implements StreamSubscriber.Listener {
     private final IndexLayout layout;
     private final Subscription subscription;
-    private final Multiset<ByteKey> spine = com.google.common.collect.TreeMultiset.create();
-    private final Multiset<ByteKey> errors = com.google.common.collect.TreeMultiset.create();
+    private final Multiset<ByteKey> spine = TreeMultiset.create();
+    private final Multiset<ByteKey> errors = TreeMultiset.create();
     private final List<Map<ByteKey, byte[]>> lookups;
     private long appliedCut;
     private long changeCount;

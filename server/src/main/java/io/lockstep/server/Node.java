@@ -94,8 +94,9 @@ public final class Node {
             shardLanes.startShards(stores, cluster, reporter, config.memory().getBudget(Role.SHARD));
         }
         if (config.hasRole(Role.PROJECTOR)) {
-            ProjectorHost projector = new ProjectorHost(
-                    runtime, stores, cluster, reporter, config.memory().getBudget(Role.PROJECTOR));
+            ProjectorHost projector =
+                    new ProjectorHost(runtime, stores, cluster, config.memory().getBudget(Role.PROJECTOR));
+            reporter.addProgressSource(projector::listProgress);
             reporter.addCaughtUpCondition(projector::isCaughtUp);
         }
         LocalViews views = startViews(cluster, reporter);

@@ -1,6 +1,7 @@
 package io.lockstep.projector.compiler;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.TopKOperator;
 import io.lockstep.projector.operator.UnionOperator;
@@ -174,8 +175,7 @@ final class PlanCompiler {
 
     private Fragment compileLimit(Plan.Limit limit) {
         long offset = evaluateRowCount(limit.offset(), 0);
-        long end =
-                com.google.common.math.LongMath.saturatedAdd(offset, evaluateRowCount(limit.count(), Long.MAX_VALUE));
+        long end = LongMath.saturatedAdd(offset, evaluateRowCount(limit.count(), Long.MAX_VALUE));
         return builder.selectTopK(
                 compile(limit.input()), new TopKOperator.Window(new int[0], findOrder(limit.input()), offset, end));
     }

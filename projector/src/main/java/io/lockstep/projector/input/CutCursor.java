@@ -2,7 +2,7 @@ package io.lockstep.projector.input;
 
 import org.jspecify.annotations.Nullable;
 
-/** Reads cuts in ascending order, each from whichever {@link CutReader} of the node can serve it. */
+/** Reads cuts in ascending order, each from whichever {@link CutReader} of the event loop can serve it. */
 final class CutCursor {
     private final ShardInputs inputs;
     private final ShardSet shards;

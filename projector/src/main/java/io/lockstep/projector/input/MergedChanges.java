@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergedChanges {
     /** Replicas must combine the same changes, so this does not depend on a node's memory. */
-    private static final long MAX_HELD_BYTES = 16 << 20;
+    private static final long MAX_HELD_BYTES = 4 << 20;
 
     private final StepContext context;
     private final CutCursor cursor;

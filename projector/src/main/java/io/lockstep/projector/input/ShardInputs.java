@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A node's access to the shards. All stages that keep up on the same shards share one {@link CutReader}, so each log
+ * One event loop's access to the shards. All stages that keep up on the same shards share one {@link CutReader}, so each log
  * entry is received and decoded once.
  */
 public final class ShardInputs {

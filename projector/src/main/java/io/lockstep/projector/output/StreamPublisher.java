@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the output logs of a node to their subscribers, each at its own pace and within its credit window. */
+/** Serves the output logs of an event loop to their subscribers, each at its own pace and within its credit window. */
 public final class StreamPublisher {
     private static final long SUBSCRIBER_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final int TARGET_MESSAGE_BYTES = 512 << 10;

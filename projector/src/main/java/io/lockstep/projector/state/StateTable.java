@@ -3,6 +3,7 @@ package io.lockstep.projector.state;
 import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.storage.KeyCodec;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -121,6 +122,6 @@ public final class StateTable<E extends StateEntry> {
     }
 
     private int getBucketIndex(long fingerprint) {
-        return (int) it.unimi.dsi.fastutil.HashCommon.mix(fingerprint) & (buckets.length - 1);
+        return (int) HashCommon.mix(fingerprint) & (buckets.length - 1);
     }
 }

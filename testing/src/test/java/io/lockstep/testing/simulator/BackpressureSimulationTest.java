@@ -3,6 +3,7 @@ package io.lockstep.testing.simulator;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.stream.StreamMessage;
@@ -25,7 +26,7 @@ class BackpressureSimulationTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster =
             new SimulatedCluster(simulation, 3, new ClusterSettings(2, 3, 1, 3, 1, 1, 300));
-    private final Multiset<String> outcomes = com.google.common.collect.HashMultiset.create();
+    private final Multiset<String> outcomes = HashMultiset.create();
     private long lastRowId;
     private boolean isWriting = true;
 

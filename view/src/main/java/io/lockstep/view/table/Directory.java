@@ -53,7 +53,7 @@ final class Directory {
         return new Snapshot(root);
     }
 
-    /** Finds the chunks of the first {@code count} keys one level at a time, so that their cache misses overlap. */
+    /** Finds the chunks of the first {@code count} keys, which are sorted, one level at a time, so that their cache misses overlap. */
     void findBlockIds(SearchKey[] keys, int count, long[] results) {
         Arrays.fill(results, 0, count, root);
         boolean isLeafLevel;
@@ -66,10 +66,16 @@ final class Directory {
             }
             prefetchSink += sum;
             isLeafLevel = DirectoryNode.isLeaf(results[0]);
+            long lastChild = findChild(results[count - 1], keys[count - 1]);
             for (int i = 0; i < count; i++) {
-                results[i] = DirectoryNode.getValue(results[i], DirectoryNode.findFloor(results[i], keys[i]));
+                boolean sharesLastChild = i == count - 1 || (i > 0 && results[i - 1] == lastChild);
+                results[i] = sharesLastChild ? lastChild : findChild(results[i], keys[i]);
             }
         } while (!isLeafLevel);
+    }
+
+    private static long findChild(long node, SearchKey key) {
+        return DirectoryNode.getValue(node, DirectoryNode.findFloor(node, key));
     }
 
     /**
