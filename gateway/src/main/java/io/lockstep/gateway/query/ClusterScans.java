@@ -33,6 +33,7 @@ final class ClusterScans implements ScanProvider {
     private final StatementContext context;
     private final Lane lane;
     private final ScanCache cache;
+    private final IndexChooser indexes;
     private final @Nullable Cut cut;
     private final Map<Integer, List<Object[]>> lockedRows;
     private final Set<ByteKey> lockedKeys;
@@ -48,6 +49,7 @@ final class ClusterScans implements ScanProvider {
         this.context = context;
         this.lane = context.session().lane();
         this.cache = cache;
+        this.indexes = new IndexChooser(lane.cluster(), cache, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
         this.cut = cut;
         this.lockedRows = lockedRows;
         this.lockedKeys = Set.copyOf(context.session().transaction().getLockedKeys());
@@ -112,19 +114,20 @@ final class ClusterScans implements ScanProvider {
 
     @Override
     public @Nullable RowSource openOutputs(ScanQuery query) {
-        IndexAccess index = query.scan() instanceof Plan.SystemScan || hasLockedRows(query) ? null : findIndex(query);
+        IndexAccess index =
+                query.scan() instanceof Plan.SystemScan || hasLockedRows(query) ? null : indexes.chooseIndex(query);
         return index != null && index.computesOutputs() ? openStoredRows(query) : null;
     }
 
     @Override
     public boolean isOrdered(ScanQuery query) {
         return query.scan() instanceof Plan.ViewScan
-                && requireNonNull(findIndex(query)).isOrdered();
+                && requireNonNull(indexes.chooseIndex(query)).isOrdered();
     }
 
     @Override
     public @Nullable RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
-        return query.scan() instanceof Plan.TableScan && !hasLockedRows(query) && findIndex(query) == null
+        return query.scan() instanceof Plan.TableScan && !hasLockedRows(query) && indexes.chooseIndex(query) == null
                 ? createTableScans().openPartialAggregate(query, groups)
                 : null;
     }
@@ -135,7 +138,7 @@ final class ClusterScans implements ScanProvider {
     }
 
     private RowSource openStoredRows(ScanQuery query) {
-        IndexAccess index = findIndex(query);
+        IndexAccess index = indexes.chooseIndex(query);
         return index == null
                 ? createTableScans().openScan(query)
                 : new IndexRowSource(context, index, cut == null ? Token.NO_CUT : cut.number());
@@ -148,11 +151,6 @@ final class ClusterScans implements ScanProvider {
                 PortableContext.capture(context, context.parameters(), true),
                 _ -> true,
                 TableScans.Prefetch.CLUSTER);
-    }
-
-    private @Nullable IndexAccess findIndex(ScanQuery query) {
-        return cache.chooseIndex(
-                lane.cluster().metadata(), query, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
     }
 
     private boolean hasLockedRows(ScanQuery query) {
