@@ -29,9 +29,10 @@ That change was not measured by itself.
 | --- | --- |
 | The age of a statement | One client's own long pipeline or batch makes statements old. Backpressure is the right answer to that |
 | The wait for a turn | A pause, or code that is not compiled yet, would fail the statements of a few hundred ordinary clients |
-| **The wait for a turn, and the work that caused it** | Chosen: over 50 ms, behind more than 12,000 messages |
+| **The wait for a turn, and the work that caused it** | Chosen: over 50 ms, behind more than 25,000 messages |
 
-Only the third was built. The refusal goes to a transaction's first read or write. Refusing `BEGIN` would run the
+Only the third was built. Its first limit, 12,000 messages, refused a closed loop of 10,000 connections; those now fit on a
+node with two event loops. The refusal goes to a transaction's first read or write. Refusing `BEGIN` would run the
 statements pipelined behind it in autocommit, and refusing `SET lockstep.token` would let the next read be stale.
 
 A client that limits its statements in flight, as a pool does, is never refused; its excess waits in the client. The first

@@ -17,8 +17,8 @@ public final class DispatchQueue {
 
     static final long OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
-    /** About 4,000 statements. A delay behind fewer comes from a pause or from cold code, not from excess load. */
-    static final int OVERLOAD_MESSAGE_COUNT = 12_000;
+    /** At least 5,000 statements. A delay behind fewer comes from a pause, cold code or merely many connections. */
+    static final int OVERLOAD_MESSAGE_COUNT = 25_000;
 
     private static final long MIN_SLICE_NANOS = MICROSECONDS.toNanos(150);
     private static final long MAX_SLICE_NANOS = MILLISECONDS.toNanos(1);

@@ -16,7 +16,7 @@ class DispatchQueueTest {
     private final DispatchQueue queue = new DispatchQueue(loop);
 
     @ParameterizedTest
-    @CsvSource({"100, 1000, 53", "100, 0, 0", "10, 1000, 0"})
+    @CsvSource({"150, 1000, 52", "150, 0, 0", "10, 1000, 0"})
     void overloadNeedsBothDelayAndQueuedWork(int connectionCount, int delayMillis, int expectedOverloadedCount) {
         List<Boolean> turns = new ArrayList<>();
         loop.pause();
