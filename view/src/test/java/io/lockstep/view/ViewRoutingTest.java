@@ -144,6 +144,22 @@ class ViewRoutingTest {
     }
 
     @Test
+    void keepsThePreviousCutAfterASlowBatch() {
+        SimulatedViews.VIEW_NODE_IDS.stream()
+                .skip(1)
+                .forEach(nodeId -> simulation.node(nodeId).crash());
+        simulation.node(0).setMaxBlockingTime(Duration.ofSeconds(8));
+        long startNanos = simulation.nowNanos();
+        IntStream.range(0, 10).forEach(_ -> views.writeCut(2000));
+        simulation.runUntil(() -> views.findProgress(0).orElseThrow().appliedCut() > 1, SimulatedViews.TIMEOUT);
+        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isGreaterThan(Duration.ofMillis(1200));
+
+        simulation.runFor(Duration.ofMillis(300));
+
+        assertThat(views.read(0, ReadRequest.ofPartition(0, 1)).failure()).isNull();
+    }
+
+    @Test
     void keepsACutThatIsPinnedForOnePartition() {
         ReadRequest scan = ReadRequest.ofPartition(0, 1);
         views.<Cancellable>call(

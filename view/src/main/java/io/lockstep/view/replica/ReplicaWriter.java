@@ -1,6 +1,5 @@
 package io.lockstep.view.replica;
 
-import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
@@ -162,9 +161,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     private boolean stepTables(boolean acceptsFrames, long maxBatchBytes) {
-        for (; ticksWithoutRetention > 0; ticksWithoutRetention--) {
-            retentionTask.run();
-        }
+        advanceRetention();
         if (context.memory().canPreload()) {
             loader.preloadSlice();
         }
@@ -186,10 +183,18 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         List<Frame> frames = takeFrames(maxBatchBytes);
         hasPendingChanges = true;
         tasks.modifyTablesOffLoop(() -> applyBatch(frames), () -> {
+            // The ticks during the batch must not age its cut, or the cut that readers are using would expire at once.
+            advanceRetention();
             applyAndPublish();
             updateAvailability();
         });
         return false;
+    }
+
+    private void advanceRetention() {
+        for (; ticksWithoutRetention > 0; ticksWithoutRetention--) {
+            retentionTask.run();
+        }
     }
 
     private List<Frame> takeFrames(long maxBytes) {
@@ -271,8 +276,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     private List<Integer> listProducerNodeIds() {
-        Dataflow dataflow = context.cluster().metadata().dataflows().get(definition.id());
-        return dataflow == null ? List.of() : dataflow.projectorNodeIds().get(streamId.producerPartition());
+        return context.cluster().metadata().getProjectorNodeIds(definition.id(), streamId.producerPartition());
     }
 
     private void onWriteFinished(@Nullable Exception failure) {
