@@ -11,7 +11,6 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +35,7 @@ public final class PgConnection implements ConnectionHandler {
     private final InputBuffer input;
     private final OutputBuffer output;
     private final MessageReader body = new MessageReader();
-    private final BindMessage bindMessage = new BindMessage(body);
+    private final FrontendDecoder decoder = new FrontendDecoder(body);
     private final EventLoop loop;
     private final DispatchQueue queue;
     private @Nullable Cancellable timeout;
@@ -301,7 +300,9 @@ public final class PgConnection implements ConnectionHandler {
             messageType = type;
             FrontendHandler receiver = requireNonNull(handler);
             try {
-                dispatchMessage(type, receiver);
+                if (!decoder.tryDispatch(type, receiver)) {
+                    terminate(new SqlError(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + type));
+                }
             } catch (RuntimeException | StackOverflowError e) {
                 receiver.onError(e);
             }
@@ -326,51 +327,6 @@ public final class PgConnection implements ConnectionHandler {
         return true;
     }
 
-    private void dispatchMessage(int type, FrontendHandler receiver) {
-        switch (type) {
-            case 'B' -> receiver.onBind(bindMessage.readHeader());
-            case 'E' -> {
-                String portalName = body.readString();
-                int maxRowCount = Math.max(0, body.readInt());
-                body.expectEnd();
-                receiver.onExecute(portalName, maxRowCount);
-            }
-            case 'S' -> receiver.onSync();
-            case 'D', 'C' -> dispatchDescribeOrClose(type == 'D', receiver);
-            case 'Q' -> receiver.onQuery(readLastString());
-            case 'P' -> dispatchParse(receiver);
-            case 'H' -> receiver.onFlush();
-            case 'F' -> throw SqlException.unsupported("the FunctionCall message");
-            case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
-            default -> terminate(new SqlError(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + type));
-        }
-    }
-
-    private void dispatchParse(FrontendHandler receiver) {
-        String statementName = body.readString();
-        String sql = body.readString();
-        int[] parameterTypeOids = new int[body.readUnsignedShort()];
-        Arrays.setAll(parameterTypeOids, _ -> body.readInt());
-        body.expectEnd();
-        receiver.onParse(statementName, sql, parameterTypeOids);
-    }
-
-    private void dispatchDescribeOrClose(boolean isDescribe, FrontendHandler receiver) {
-        byte subtype = body.readByte();
-        String name = readLastString();
-        if (subtype == 'P' && isDescribe) {
-            receiver.onDescribePortal(name);
-        } else if (subtype == 'S' && isDescribe) {
-            receiver.onDescribeStatement(name);
-        } else if (subtype == 'P') {
-            receiver.onClosePortal(name);
-        } else if (subtype == 'S') {
-            receiver.onCloseStatement(name);
-        } else {
-            throw MessageReader.createViolation("invalid Describe or Close message subtype " + subtype);
-        }
-    }
-
     private void dispatchCopyMessage(int type, CopyInHandler receiver) {
         try {
             switch (type) {
@@ -393,12 +349,6 @@ public final class PgConnection implements ConnectionHandler {
             copyHandler = null;
             receiver.onCopyFail(e);
         }
-    }
-
-    private String readLastString() {
-        String value = body.readString();
-        body.expectEnd();
-        return value;
     }
 
     private void cancelTimeout() {

@@ -1,0 +1,71 @@
+package io.lockstep.pgwire;
+
+import io.lockstep.sql.SqlException;
+import java.util.Arrays;
+
+/** Decodes the body of a simple or extended query message into a call of a {@link FrontendHandler}. */
+final class FrontendDecoder {
+    private final MessageReader body;
+    private final BindMessage bindMessage;
+
+    /** The caller positions {@code body} at each message. */
+    FrontendDecoder(MessageReader body) {
+        this.body = body;
+        this.bindMessage = new BindMessage(body);
+    }
+
+    /** Returns false if {@code type} is not a frontend message type. */
+    boolean tryDispatch(int type, FrontendHandler receiver) {
+        switch (type) {
+            case 'B' -> receiver.onBind(bindMessage.readHeader());
+            case 'E' -> {
+                String portalName = body.readString();
+                int maxRowCount = Math.max(0, body.readInt());
+                body.expectEnd();
+                receiver.onExecute(portalName, maxRowCount);
+            }
+            case 'S' -> receiver.onSync();
+            case 'D', 'C' -> dispatchDescribeOrClose(type == 'D', receiver);
+            case 'Q' -> receiver.onQuery(readLastString());
+            case 'P' -> dispatchParse(receiver);
+            case 'H' -> receiver.onFlush();
+            case 'F' -> throw SqlException.unsupported("the FunctionCall message");
+            case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void dispatchParse(FrontendHandler receiver) {
+        String statementName = body.readString();
+        String sql = body.readString();
+        int[] parameterTypeOids = new int[body.readUnsignedShort()];
+        Arrays.setAll(parameterTypeOids, _ -> body.readInt());
+        body.expectEnd();
+        receiver.onParse(statementName, sql, parameterTypeOids);
+    }
+
+    private void dispatchDescribeOrClose(boolean isDescribe, FrontendHandler receiver) {
+        byte subtype = body.readByte();
+        String name = readLastString();
+        if (subtype == 'P' && isDescribe) {
+            receiver.onDescribePortal(name);
+        } else if (subtype == 'S' && isDescribe) {
+            receiver.onDescribeStatement(name);
+        } else if (subtype == 'P') {
+            receiver.onClosePortal(name);
+        } else if (subtype == 'S') {
+            receiver.onCloseStatement(name);
+        } else {
+            throw MessageReader.createViolation("invalid Describe or Close message subtype " + subtype);
+        }
+    }
+
+    private String readLastString() {
+        String value = body.readString();
+        body.expectEnd();
+        return value;
+    }
+}
