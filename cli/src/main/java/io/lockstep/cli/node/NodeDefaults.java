@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CaseFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -13,6 +15,9 @@ import picocli.CommandLine.Model.OptionSpec;
 
 /** Supplies an option that is not on the command line from the environment, or else from the configuration file. */
 public final class NodeDefaults implements IDefaultValueProvider {
+    /** A file is read once, because a pipe such as {@code --config <(command)} is empty the second time. */
+    private final Map<String, Properties> propertiesByFile = new HashMap<>();
+
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
         OptionSpec option = (OptionSpec) argument;
@@ -21,9 +26,13 @@ public final class NodeDefaults implements IDefaultValueProvider {
         }
         String name = option.longestName().substring("--".length());
         String fromEnvironment = readEnvironment(name);
-        return fromEnvironment != null
-                ? fromEnvironment
-                : readConfigFile(option).getProperty(name);
+        String file = findConfigFile(option);
+        if (fromEnvironment != null || file == null) {
+            return fromEnvironment;
+        }
+        return propertiesByFile
+                .computeIfAbsent(file, _ -> readConfigFile(file, option))
+                .getProperty(name);
     }
 
     static @Nullable String readEnvironment(String optionName) {
@@ -34,11 +43,14 @@ public final class NodeDefaults implements IDefaultValueProvider {
         return "LOCKSTEP_" + CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_UNDERSCORE, optionName);
     }
 
-    private static Properties readConfigFile(OptionSpec option) {
+    private static @Nullable String findConfigFile(OptionSpec option) {
         Path fromCommandLine = option.command().findOption("config").getValue();
-        String file = fromCommandLine != null ? fromCommandLine.toString() : readEnvironment("config");
+        return fromCommandLine != null ? fromCommandLine.toString() : readEnvironment("config");
+    }
+
+    private static Properties readConfigFile(String file, OptionSpec option) {
         try {
-            Properties properties = file == null ? new Properties() : PropertyFiles.read(Path.of(file));
+            Properties properties = PropertyFiles.read(Path.of(file));
             for (String key : properties.stringPropertyNames()) {
                 checkArgument(option.command().findOption(key) != null, "unknown setting '%s'", key);
             }
