@@ -44,7 +44,7 @@ final class ShardLanes {
     void startShards(StateStoreFactory stores, ClusterView view, StatusReporter reporter, long memoryBytes) {
         cluster = view;
         for (int index = 0; index < laneCount; index++) {
-            var _ = new ShardHost(
+            ShardHost host = new ShardHost(
                     runtime,
                     new ShardLane(index, laneCount),
                     replicationHosts.get(index),
@@ -52,6 +52,7 @@ final class ShardLanes {
                     view,
                     reporter,
                     memoryBytes / laneCount);
+            reporter.addCaughtUpCondition(host::isCaughtUp);
         }
     }
 

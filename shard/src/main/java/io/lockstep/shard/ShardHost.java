@@ -89,7 +89,6 @@ public final class ShardHost implements AutoCloseable {
                 new StreamOutbox(endpoint),
                 new UndoBudget(memoryBytes / 4),
                 this::schedulePublish);
-        reporter.addCaughtUpCondition(this::isCaughtUp);
         loop.execute(this::start);
     }
 
