@@ -106,7 +106,7 @@ final class ShardCluster {
                 nodeId,
                 new ShardHost(
                         runtime,
-                        ShardLane.SINGLE,
+                        new ShardLane(0, 1),
                         replication,
                         storeDecorator.apply(simulation.node(nodeId).stateStores()),
                         view,

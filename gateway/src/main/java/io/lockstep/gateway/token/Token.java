@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Checksums;
 import io.lockstep.runtime.codec.CodecException;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.zip.CRC32C;
 
 /**
  * Everything that a session has written, read or merged: a cut, and the log positions that this cut may not cover.
@@ -122,7 +122,7 @@ public final class Token {
             out.writeVarInt(shardIds[i]);
             out.writeVarLong(logIndexes[i]);
         }
-        out.writeInt(computeChecksum(out.array(), out.size()));
+        out.writeInt(Checksums.computeCrc32c(out.array(), 0, out.size()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
     }
 
@@ -150,15 +150,11 @@ public final class Token {
     private static ByteReader verifyChecksum(byte[] bytes) {
         int length = bytes.length - Integer.BYTES;
         checkArgument(
-                length > 0 && new ByteReader(bytes, length, Integer.BYTES).readInt() == computeChecksum(bytes, length),
+                length > 0
+                        && new ByteReader(bytes, length, Integer.BYTES).readInt()
+                                == Checksums.computeCrc32c(bytes, 0, length),
                 "checksum mismatch");
         return new ByteReader(bytes, 0, length);
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 
     private void insertSlot(int slot) {

@@ -12,8 +12,6 @@ public record ShardLane(int index, int count) {
     /** The lanes in between run the other services. It determines file names, so it is part of the disk format. */
     public static final int LANE_STRIDE = 4;
 
-    public static final ShardLane SINGLE = new ShardLane(0, 1);
-
     public ShardLane {
         checkArgument(
                 index >= 0 && index < count && count <= NodeRuntime.LANE_COUNT / LANE_STRIDE,

@@ -71,8 +71,7 @@ public final class EntryFormat {
         output.writeByte(
                 (before == null ? 0 : HAS_BEFORE) | (after == null ? 0 : HAS_AFTER) | (indexEntry ? INDEX_ENTRY : 0));
         output.writeVarLong(storageId);
-        output.writeVarInt(key.length - keyOffset);
-        output.writeBytes(key, keyOffset, key.length - keyOffset);
+        output.writeLengthPrefixed(key, keyOffset, key.length - keyOffset);
         if (before != null) {
             output.writeLengthPrefixed(before);
         }

@@ -36,10 +36,8 @@ public final class ChangeFormat {
     public static void writeChange(
             ByteWriter payload, int channel, byte[] key, int keyLength, byte[] value, int valueLength, long weight) {
         payload.writeVarInt(channel);
-        payload.writeVarInt(keyLength);
-        payload.writeBytes(key, 0, keyLength);
-        payload.writeVarInt(valueLength);
-        payload.writeBytes(value, 0, valueLength);
+        payload.writeLengthPrefixed(key, 0, keyLength);
+        payload.writeLengthPrefixed(value, 0, valueLength);
         payload.writeSignedVarLong(weight);
     }
 }

@@ -59,8 +59,7 @@ public record RowDigests(long[] hashSums, long[] rowCounts) {
         for (int digit = significantEnd + 1; digit < end; digit++) {
             significantEnd = decimalText[digit] == '0' ? significantEnd : digit + 1;
         }
-        output.writeVarInt(significantEnd - start);
-        output.writeBytes(decimalText, start, significantEnd - start);
+        output.writeLengthPrefixed(decimalText, start, significantEnd - start);
     }
 
     public static int getBucket(long rowHash, int bucketCount) {

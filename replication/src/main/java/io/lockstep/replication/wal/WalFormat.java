@@ -4,9 +4,9 @@ import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.Membership;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Checksums;
 import io.lockstep.runtime.codec.Codec;
 import java.io.IOException;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,8 +164,7 @@ final class WalFormat {
     }
 
     private static int computeChecksum(byte[] bytes, int offset, int length, long location) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset + CHECKED_BYTES_OFFSET, length - CHECKED_BYTES_OFFSET);
-        return (int) checksum.getValue() ^ Long.hashCode(location);
+        return Checksums.computeCrc32c(bytes, offset + CHECKED_BYTES_OFFSET, length - CHECKED_BYTES_OFFSET)
+                ^ Long.hashCode(location);
     }
 }

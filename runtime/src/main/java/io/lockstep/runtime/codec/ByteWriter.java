@@ -125,8 +125,12 @@ public final class ByteWriter {
     }
 
     public void writeLengthPrefixed(byte[] bytes) {
-        writeVarInt(bytes.length);
-        writeBytes(bytes);
+        writeLengthPrefixed(bytes, 0, bytes.length);
+    }
+
+    public void writeLengthPrefixed(byte[] bytes, int offset, int length) {
+        writeVarInt(length);
+        writeBytes(bytes, offset, length);
     }
 
     /** Writes length-prefixed UTF-8. */

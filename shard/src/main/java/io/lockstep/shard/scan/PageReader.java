@@ -113,8 +113,7 @@ final class PageReader implements StateSnapshot.ValueVisitor {
         if (fragment != null) {
             fragment.addRow(buffer, length);
         } else {
-            rows.writeVarInt(length);
-            rows.writeBytes(buffer, 0, length);
+            rows.writeLengthPrefixed(buffer, 0, length);
             rowCount++;
         }
         return true;

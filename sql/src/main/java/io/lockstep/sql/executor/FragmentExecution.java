@@ -62,8 +62,7 @@ public final class FragmentExecution {
     }
 
     private void writeRow(byte[] bytes, int length) {
-        output.writeVarInt(length);
-        output.writeBytes(bytes, 0, length);
+        output.writeLengthPrefixed(bytes, 0, length);
         outputRowCount++;
     }
 

@@ -1,7 +1,6 @@
 package io.lockstep.sql.plan;
 
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.Expressions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +49,6 @@ public record AccessPath(
     /** Returns whether each range is exactly one key. */
     public boolean hasWholeKeys() {
         return !keys.isEmpty() && prefix.size() == keys.size();
-    }
-
-    public boolean hasResidual() {
-        return !residual.equals(Expressions.TRUE);
     }
 
     /** Ranks the paths of one query over different indexes; the highest score is expected to read the fewest rows. */

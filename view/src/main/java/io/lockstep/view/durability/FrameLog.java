@@ -1,12 +1,12 @@
 package io.lockstep.view.durability;
 
-import com.google.common.hash.Hashing;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.Checksums;
 import io.lockstep.runtime.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -80,7 +80,7 @@ public final class FrameLog {
                             ByteBuffer.wrap(record.array(), 0, record.size())
                                     .putInt(FORMAT_VERSION)
                                     .putInt(length)
-                                    .putInt(computeChecksum(record.array(), HEADER_BYTES, length))
+                                    .putInt(Checksums.computeCrc32c(record.array(), HEADER_BYTES, length))
                                     .rewind());
                     offset += record.size();
                     record.setSize(HEADER_BYTES);
@@ -141,7 +141,7 @@ public final class FrameLog {
         }
         byte[] body = new byte[length];
         file.read(endOffset + HEADER_BYTES, ByteBuffer.wrap(body));
-        return computeChecksum(body, 0, length) == header.getInt() ? body : null;
+        return Checksums.computeCrc32c(body, 0, length) == header.getInt() ? body : null;
     }
 
     private NavigableSet<Long> listFileNumbers() throws IOException {
@@ -153,9 +153,5 @@ public final class FrameLog {
 
     private String getPath(long number) {
         return directory + "/" + NAME_PREFIX + number;
-    }
-
-    private static int computeChecksum(byte[] bytes, int offset, int length) {
-        return Hashing.crc32c().hashBytes(bytes, offset, length).asInt();
     }
 }

@@ -115,8 +115,7 @@ final class RowEncoder {
                 && !buckets.contains(RowDigests.getBucket(hashStoredRow(), bucketCount))) {
             return false;
         }
-        output.writeVarInt(storedRow.size());
-        output.writeBytes(storedRow.array(), 0, storedRow.size());
+        output.writeLengthPrefixed(storedRow.array(), 0, storedRow.size());
         return true;
     }
 
