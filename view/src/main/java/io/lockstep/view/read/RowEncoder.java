@@ -57,10 +57,14 @@ final class RowEncoder {
         }
         if (program.hasComputedColumns) {
             computeColumns(program, row);
+            if (queuedCount > 0 && mayHaveWideRow(program)) {
+                // Each message of a DataRowBatch gets the space of the widest. Flushing releases the computed fields.
+                flush(program, output);
+                computeColumns(program, row);
+            }
         }
         queuedRows[queuedCount++] = row;
-        if (queuedCount == RowBatch.CAPACITY
-                || (long) access.getSize() * program.maxFieldCopies > MAX_QUEUED_ROW_BYTES) {
+        if (queuedCount == RowBatch.CAPACITY || mayHaveWideRow(program)) {
             flush(program, output);
         }
         return true;
@@ -87,6 +91,10 @@ final class RowEncoder {
         dataRows.finish(output);
         queuedCount = 0;
         batch.releaseComputedFields();
+    }
+
+    private boolean mayHaveWideRow(ReadProgram program) {
+        return (long) access.getSize() * program.maxFieldCopies > MAX_QUEUED_ROW_BYTES;
     }
 
     private void computeColumns(ReadProgram program, int row) {

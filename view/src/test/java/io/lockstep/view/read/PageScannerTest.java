@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.view.ReadRequest;
@@ -27,6 +28,7 @@ import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.ViewModel;
 import io.lockstep.view.table.BlockTable;
+import java.lang.management.ManagementFactory;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -191,6 +193,33 @@ class PageScannerTest {
 
         assertThat(replica.read(shape, ReadRequest.ofPartition(0, 1)))
                 .isEqualTo(encodeDataRows(rows, List.of(SqlType.TEXT), false));
+    }
+
+    @Test
+    void doesNotReserveTheSizeOfOneWideComputedRowForEveryRow() {
+        long wideLength = 1 << 20;
+        long[] lengths = LongStream.concat(LongStream.range(1, RowBatch.CAPACITY), LongStream.of(wideLength))
+                .toArray();
+        var replica = new TestTables(createLayout(SqlType.INTEGER));
+        LongStream.of(lengths).forEach(length -> insertRow(replica, length, 1));
+        Expression text = new Expression.Call(
+                "repeat(text,int4)",
+                List.of(new Expression.Literal("x", SqlType.TEXT), new Expression.Column(0, SqlType.INTEGER)),
+                SqlType.TEXT);
+        var shape = new ReadShape(0, Expressions.TRUE, List.of(text), new RowEncoding.DataRows(List.of(false), "UTC"));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        // The first read loads the function registry.
+        replica.read(shape, new ReadRequest(0, new byte[0], null, false, 0, 1, 1, true));
+
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+        byte[] messages = replica.read(shape, ReadRequest.ofPartition(0, 1));
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
+
+        List<Object[]> rows = LongStream.of(lengths)
+                .mapToObj(length -> new Object[] {"x".repeat((int) length)})
+                .toList();
+        assertThat(messages).isEqualTo(encodeDataRows(rows, List.of(SqlType.TEXT), false));
+        assertThat(allocatedBytes).isLessThan(RowBatch.CAPACITY * wideLength);
     }
 
     private static byte[] encodeDataRows(List<Object[]> rows, List<SqlType> types, boolean isBinary) {
