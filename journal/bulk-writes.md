@@ -21,10 +21,11 @@ once that read is 400 ms overdue. The read is routed like any other, so it measu
 | Hold each batch; retry the probe for 60 s (one run, on a later build with ZGC) | 8.8 | 51,000 | 53 |
 
 With the 5 s timeout, the standard load still ended 60 to 88 s behind. The likely cause is that each timeout released more
-rows than the views had applied meanwhile. The last variant is the one in use. With 5.1 million orders (one run), its
+rows than the views had applied meanwhile. The last variant was released in 0.1.0. With 5.1 million orders (one run), its
 worst lag was 9.6 s at 58,000 orders/s, and the views caught up 1.6 s after the load.
 
 ## What remains
 
 The aim of about one second of lag was missed. Lag now oscillates: when a probe returns, each stream releases 24 batches
 at once and then runs freely for 400 ms. A budget of rows per probe, adapted to the measured lag, should smooth that.
+[backpressure.md](backpressure.md) describes the pacer that replaced it.

@@ -53,7 +53,7 @@ final class Directory {
         return new Snapshot(root);
     }
 
-    /** Finds the chunks of the first {@code count} keys, which are sorted, one level at a time, so that their cache misses overlap. */
+    /** Finds the chunks of {@code count} sorted keys one level at a time, so that their cache misses overlap. */
     void findBlockIds(SearchKey[] keys, int count, long[] results) {
         Arrays.fill(results, 0, count, root);
         boolean isLeafLevel;
