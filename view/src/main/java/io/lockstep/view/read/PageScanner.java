@@ -39,6 +39,7 @@ final class PageScanner {
     private int rowCount;
     private int entryCount;
     private int entryLimit;
+    private int maxBatchSize;
     private int outputLimit;
 
     PageScanner(BlockAccess access) {
@@ -55,6 +56,7 @@ final class PageScanner {
         rowEncoder.startRead(program, Objects.requireNonNullElse(request.context(), PortableContext.NONE));
         rowCount = 0;
         entryCount = 0;
+        maxBatchSize = RowBatch.CAPACITY;
         entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : MAX_PAGE_ENTRIES;
         outputLimit = output.size() + MAX_PAGE_BYTES;
         ReadRequest next = remainingLimit > 0 ? scanRows(program, tables, request, cut, output) : null;
@@ -66,9 +68,12 @@ final class PageScanner {
         cursor.open(tables.getSpine(), request.from(), request.to(), request.isReverse(), cut);
         while (true) {
             boolean hasMore = fillBatch(program);
-            batch.joinLookups(program, tables, cut);
+            boolean isJoined = batch.tryJoinLookups(program, tables, cut);
             if (access.hasMissed()) {
                 return null;
+            }
+            if (!isJoined) {
+                return rescanBatchByRow(program, tables, request, cut, output);
             }
 
             int lastRow = writeBatch(program, output);
@@ -94,13 +99,21 @@ final class PageScanner {
         }
     }
 
+    /** Continues from the first row of the batch, with one row in each further batch of this page. */
+    private @Nullable ReadRequest rescanBatchByRow(
+            ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
+        maxBatchSize = 1;
+        entryCount = 0;
+        return scanRows(program, tables, continueAt(tables, request, cut, batch.copyEntryKey(0), true), cut, output);
+    }
+
     /** Returns false if the range is exhausted. */
     private boolean fillBatch(ReadProgram program) {
         cursor.releaseRows();
         batch.reset(program);
         long targetSize = program.filter != null
-                ? RowBatch.CAPACITY
-                : Math.min(RowBatch.CAPACITY, LongMath.saturatedAdd(remainingOffset, remainingLimit));
+                ? maxBatchSize
+                : Math.min(maxBatchSize, LongMath.saturatedAdd(remainingOffset, remainingLimit));
         while (batch.size() < targetSize && !batch.isOversized() && entryCount < entryLimit) {
             if (!cursor.next()) {
                 return false;

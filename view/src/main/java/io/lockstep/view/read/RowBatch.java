@@ -80,7 +80,7 @@ final class RowBatch {
         }
     }
 
-    /** Removes what was appended to the buffer after {@link #joinLookups}. */
+    /** Removes what was appended to the buffer after {@link #tryJoinLookups}. */
     void releaseComputedFields() {
         access.truncate(joinedBytes);
     }
@@ -106,8 +106,11 @@ final class RowBatch {
         weights[size++] = weight;
     }
 
-    /** Waits for memory twice per stage, whatever the number of rows and tables: for the slots, then for the buckets. */
-    void joinLookups(ReadProgram program, IndexTables tables, long cut) {
+    /**
+     * Waits for memory twice per stage, whatever the number of rows and tables: for the slots, then for the buckets.
+     * Returns false if the batch has several rows and their lookup rows are too large.
+     */
+    boolean tryJoinLookups(ReadProgram program, IndexTables tables, long cut) {
         int nullRowOffset = access.appendBytes(program.nullRow);
         for (Probe[] stage : program.stages) {
             for (int i = 0; i < stage.length; i++) {
@@ -120,13 +123,16 @@ final class RowBatch {
                 lookups[i].prefetchBuckets();
             }
             for (int i = 0; i < stage.length; i++) {
-                lookups[i].findRows(tables.getLookup(stage[i].lookupIndex()), cut, nullRowOffset);
+                if (!lookups[i].tryFindRows(tables.getLookup(stage[i].lookupIndex()), cut, nullRowOffset)) {
+                    return false;
+                }
                 for (ReadProgram.Join join : stage[i].joins()) {
                     assignRows(join, lookups[i], nullRowOffset);
                 }
             }
         }
         joinedBytes = access.getSize();
+        return true;
     }
 
     private void addKeys(Field[] keyFields, LookupBatch keys) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up several keys of a {@link LookupTable} for one reader. Each of {@link #loadSlots}, {@link #prefetchBuckets}
- * and {@link #findRows} handles all keys before the next starts, so that their cache misses overlap.
+ * and {@link #tryFindRows} handles all keys before the next starts, so that their cache misses overlap.
  */
 public final class LookupBatch {
     /** Holds the current rows of most buckets. */
@@ -19,6 +19,9 @@ public final class LookupBatch {
 
     private static final int COPY_GROWTH_FACTOR = 4;
     private static final int RECENT_KEY_COUNT = 128;
+
+    /** The lookups of several rows stop once the buffer exceeds this size, since each may copy 16 MiB to the heap. */
+    private static final int MAX_BUFFER_BYTES = 1 << 20;
 
     private final BlockAccess access;
     private final BucketCursor record = new BucketCursor();
@@ -139,8 +142,11 @@ public final class LookupBatch {
         access.prefetchSmallBlocks(slots, keyCount);
     }
 
-    /** Appends the rows that the keys have at {@code cut} to the buffer. {@code absentOffset}, which is in the buffer, stands for no row. */
-    public void findRows(LookupTable table, long cut, int absentOffset) {
+    /**
+     * Appends the rows that the keys have at {@code cut} to the buffer. {@code absentOffset}, which is in the buffer, stands
+     * for no row. Returns false if the rows are too large to look up together.
+     */
+    public boolean tryFindRows(LookupTable table, long cut, int absentOffset) {
         memberCount = table.memberCount;
         absentRowOffset = absentOffset;
         if (rowOffsets.length < (nullKeyIndex + 1) * memberCount) {
@@ -148,11 +154,15 @@ public final class LookupBatch {
         }
         access.appendResidentBlocks(slots, keyCount, FIRST_COPY_BYTES, bucketOffsets);
         for (int i = readCurrentBuckets(0, cut); i < keyCount; i = readCurrentBuckets(i + 1, cut)) {
+            if (rowCount > 1 && access.getSize() > MAX_BUFFER_BYTES) {
+                return false;
+            }
             searchBucket(table, LookupTable.findBucket(hashes[i], bucketCount), slots[i], i, cut);
         }
         if (table.getBucketCount() != bucketCount) {
             findMovedKeys(table, cut);
         }
+        return true;
     }
 
     /** Stores the offset of each row's match in one member from {@code target[start]} on, and returns the lowest one. */

@@ -52,7 +52,7 @@ class ConcurrentLookupTest {
             int noRow = access.appendBytes(new byte[1]);
             int[] rowOffsets = new int[1];
             lookups.loadSlots(table);
-            lookups.findRows(table, cut, noRow);
+            lookups.tryFindRows(table, cut, noRow);
             if (lookups.copyRowOffsets(0, rowOffsets, 0) == noRow) {
                 missingCount++;
             }

@@ -27,6 +27,7 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.ViewModel;
+import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.BlockTable;
 import java.lang.management.ManagementFactory;
 import java.time.ZoneId;
@@ -220,6 +221,46 @@ class PageScannerTest {
                 .toList();
         assertThat(messages).isEqualTo(encodeDataRows(rows, List.of(SqlType.TEXT), false));
         assertThat(allocatedBytes).isLessThan(RowBatch.CAPACITY * wideLength);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinsWideLookupRowsOneAtATime(boolean isReverse) {
+        var replica = new TestTables(createLookupLayout());
+        List<Object> texts = new ArrayList<>();
+        for (long key = 0; key < 100; key++) {
+            texts.add(key + "x".repeat(key % 2 == 0 ? 0 : 512 << 10));
+            insertRow(replica, key, 1);
+            byte[] lookupRow = RowCodec.encode(new Object[] {texts.getLast()});
+            replica.applyChange(1, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(key), lookupRow, 1);
+        }
+        var access = new BlockAccess(replica.arena, false);
+        var scanner = new PageScanner(access);
+        var program =
+                new ReadProgram(replica.tables.getLayout(), new ReadShape(0, List.of(1), new RowEncoding.StoredRows()));
+        var output = new ByteWriter();
+
+        for (ReadRequest next = new ReadRequest(0, new byte[0], null, isReverse, 5, 90, 1, true); next != null; ) {
+            access.reset(_ -> null);
+            next = scanner.scan(program, replica.tables, next, 1, output).next();
+            assertThat(access.getBytes().length).isLessThan(6 << 20);
+        }
+
+        List<Object> expected = (isReverse ? texts.reversed() : texts).subList(5, 95);
+        assertThat(PackedRows.decode(output.toByteArray()))
+                .extracting(row -> row[0])
+                .containsExactlyElementsOf(expected);
+    }
+
+    private static IndexLayout createLookupLayout() {
+        List<Expression> columns =
+                List.of(new Expression.Column(0, SqlType.BIGINT), new Expression.Column(1, SqlType.TEXT));
+        var lookup = new IndexLayout.Lookup(
+                new Plan.Project(new Plan.Values(List.of(), List.of(SqlType.BIGINT, SqlType.TEXT)), columns),
+                List.of(0),
+                true,
+                ViewModel.LAYOUT.lookups().getFirst().distribution());
+        return new IndexLayout(ONE_COLUMN.spine(), ONE_COLUMN.keys(), List.of(lookup), columns);
     }
 
     private static byte[] encodeDataRows(List<Object[]> rows, List<SqlType> types, boolean isBinary) {
