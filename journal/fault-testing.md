@@ -65,6 +65,7 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 | b95cb3a | 5 processes | 3 | 14 | 49,000 | 95,000 | Passed |
 | 4fb43b0 with 69c9475 | 5 processes | 4 | 14 | 45,000 | 85,000 | Passed |
 | 4fb43b0 with 69c9475 | 9 machines | 1 | 10 | 32,000 | 59,000 | Passed |
+| fee6a38 | 3 processes on the shared machine | 5 | 7 | 15,000 | 30,000 | Passed |
 
 From a5c949d on, the five processes had an 8-core virtual machine to themselves, and the nine machines had one continuous
 background run. In the last run two recording clients hung in their login to a node that had lost power, because the socket
@@ -82,5 +83,15 @@ late. So that run says nothing about the 30 s bound of P1. The timeout now cover
   that, with a hot key, was mostly served. The overload measurement now uses 1,200 write connections for both.
 - **Exactly one shard down.** Nine nodes hold the 64 shards in three replica sets, so the smallest outage there is 21 shards. With
   zones of 5, 7 and 8 nodes, two shards share two nodes only if their ids differ by 35, 40 or 56, which isolates shards 29 to 34.
+
+## Disk and memory
+
+Means per node in MiB from `testing/soak/run.sh`, in minutes 10 to 20 and in the last ten. The manual's run is of 8145afd. It was
+too short to tell whether its 6% more disk and 2% more resident memory level off.
+
+| Commit | Minutes | Transactions offered per second | Disk | Resident memory |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 40 | 1,200 | 143, then 142 | 886, then 899 |
+| 2b5fd73, with views in block files | 45 | 2,000 | 148, then 142 | 823, then 841; the maximum 840, then 844 |
 
 Latency and throughput during faults are in [node-return.md](node-return.md).

@@ -80,5 +80,9 @@ eight by the tests of the `replication` module, and these by the cluster simulat
 The exercise found two weak tests. The last bug survived 100 seeds until the clients ordered each product right after creating it. And two
 scripted counterexamples passed with the broken rule, because they gave the restarted replica no time to copy a log.
 
+On `7adb4d8`, seeds 1 to 100 detected 17 of the by then 19 bugs. On `fee6a38` the other two needed more: no admission for references
+failed 11 of seeds 101 to 350, and a reader in any term confirming the leader 6 of Raft seeds 101 to 2,000. The script now runs 300
+cluster seeds and 2,000 Raft seeds.
+
 A bug that needs a lost disk or a partition at the right instant shows in only a few seeds of 100, so the 40 seeds of CI are a smoke test.
 Run thousands after a change to recovery.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Plants each bug of planted-bugs.txt in a copy of the project and checks that its test fails. Needs JDK 25 on PATH.
-# Usage: testing/check-planted-bugs.sh [DESCRIPTION_PATTERN]. SEEDS (default 1-100) and THREADS (4) size the simulations.
+# Usage: testing/check-planted-bugs.sh [DESCRIPTION_PATTERN]. SEEDS (FIRST-LAST) and THREADS (4) size the simulations.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work_directory=$(mktemp -d)
@@ -14,10 +14,13 @@ compile_file() {
 }
 
 run_test() {
-  local test_file
+  local test_file seeds=1-300
+  if [[ $1 == RaftFaultSimulationTest ]]; then
+    seeds=1-2000
+  fi
   test_file=$(find -- * -name "$1.java")
   ./mvnw -q -B -pl "${test_file%%/*}" -am compile surefire:test -Dmaven.main.skip -Dtest="$1" \
-    -Dsurefire.failIfNoSpecifiedTests=false -Dseeds="${SEEDS:-1-100}" -DseedThreads="${THREADS:-4}" </dev/null
+    -Dsurefire.failIfNoSpecifiedTests=false -Dseeds="${SEEDS:-$seeds}" -DseedThreads="${THREADS:-4}" </dev/null
 }
 
 exit_status=0
