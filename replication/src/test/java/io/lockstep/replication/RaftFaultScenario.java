@@ -88,7 +88,7 @@ final class RaftFaultScenario {
         long readerTerm = simulation.node(readerId).isRunning()
                 ? cluster.getHost(readerId).getVoterTerm(cluster.histories.indexOf(history))
                 : 0;
-        replica.readIndex(readerId, readerTerm, new ReplicatedGroup.ReadIndexCallback() {
+        var callback = new ReplicatedGroup.ReadIndexCallback() {
             @Override
             public void onConfirmed(LogPosition applied) {
                 checkState(applied.isAtLeast(committed), "read at %s misses committed %s", applied, committed);
@@ -97,7 +97,9 @@ final class RaftFaultScenario {
 
             @Override
             public void onNotLeader() {}
-        });
+        };
+        replica.readIndex(readerId, readerTerm, callback);
+        replica.readIndex(callback);
     }
 
     /** Does the controller's job: hosts replicas on members and targets, and starts the next membership change. */
