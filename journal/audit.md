@@ -35,3 +35,45 @@ splitting one view's largest table over several loops, are the next steps; neith
   and only unmodified blocks are compared. The test now leaves the block unmodified, and the manual states the limit.
 - A repair could hide a defect from the simulator's final check. The simulator now runs audits during its faults and
   fails on any recorded difference.
+
+## Distributing the audit
+
+One event loop computed each view and received 8 bytes for every row of every replica, so verify did not finish in 85 s on
+323 machines. Now workers on the shard nodes exchange rows by key, and each replica is digested on its own node.
+
+| Option | Verdict |
+| --- | --- |
+| Split the largest table, and let each worker compute the other inputs | Not built. `seller_dashboard` joins an aggregate of `orders`, which every worker would scan in full. |
+| Compute those inputs once and broadcast them | Not built. The coordinator stays serial, and every worker holds all products. |
+| Exchange rows by key | Built. Memory and work divide by the workers, of which there are at most as many as shards. All rows of one key meet on one worker, so the best seller bounds the speed-up. |
+
+One million orders, three nodes of 1.9 GB on 3 cores of a busy machine, alternating after one warm-up:
+
+| | 0.1.0 | Distributed |
+| --- | --- | --- |
+| `seller_dashboard`, s | 7.3; 6.3; 4.7 | 4.3; 4.2; 3.2 |
+| All six views, s | 12.1; 10.2; 9.5 | 10.5; 8.2; 8.9 |
+| All six views, CPU s | 27; 21; 21 | 24; 19; 21 |
+
+Six views already filled three cores, and the exchange costs about what cheaper scans and hashing without decoding save. So
+the gain is parallelism, not efficiency. The profile is flat: RocksDB 18%, replica reads 13%, and no other method above 5%.
+`orders` is still scanned six times.
+
+**The first version starved the writes.** On 64 two-core servers at 20,000 writes/s, it raised the write p99 from 0.1 to 10 s,
+because every fragment of every view ran a slice in each loop iteration. Now a lane runs one shorter slice per iteration,
+and backs off while the shard loop is slow (`AdaptiveCpuShare`). With 4 million orders and 6,000 operations/s on the three
+cores, in one run each:
+
+| During verify | Read p99, ms | Write p99, ms | Verify, s |
+| --- | --- | --- | --- |
+| None running | 4.8 and 8.7 | 15 and 24 | |
+| Unpaced | 2,081 | 1,188 | 40 |
+| Paced | 100 | 193 | 41 |
+
+**Background slices were ten times longer than we assumed.** 2,048 row operations took 4 to 9 ms on a loaded node, not 0.5 ms.
+They are now 96, and a replica page has 256 entries instead of 4,096. With the audit paused and running alternately at
+20,000 operations/s, the read p99 was 57, 37 and 52 ms against 69, 44 and 39 ms. That machine was too noisy to show an effect
+at the 10 ms limit.
+
+**Idle CPU** was 0.06 cores per node during a pass, in both versions. An unchanged cluster now rests for an hour after a clean
+pass, and then uses 0.022 to 0.027 cores per node, mostly for heartbeats.

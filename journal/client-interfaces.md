@@ -1,5 +1,8 @@
 # Every client interface against PostgreSQL, and the price of admission
 
+[docs/interfaces.md](../docs/interfaces.md) has the current figures, and [query-pushdown.md](query-pushdown.md) the changes
+since this measurement of 0.1.0.
+
 ## Method
 
 `bench/time-interfaces.sh`, 10,000 customers from `lockstep bench load`, on an 8-core AMD EPYC virtual machine with the
