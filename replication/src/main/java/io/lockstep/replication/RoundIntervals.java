@@ -9,7 +9,7 @@ import io.lockstep.replication.raft.RaftTiming;
  * so it grows with the entry rate and with the utilization of the event loop. A lightly loaded node never waits.
  */
 final class RoundIntervals {
-    static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+    static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(3);
 
     /** 500 entries per second. Fewer rarely share a round. */
     private static final long MIN_PACED_ENTRIES_PER_TICK = 50;
