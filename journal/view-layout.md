@@ -6,7 +6,9 @@ A page is the newest 20 orders of a customer or seller, joined to products and r
 microseconds, take about 64 bytes per order, stay exact while one writer applies changes, and work with more data than
 memory. The goals were 4.5 us per page, under 1 us per one-row page and 3 us per checkout over all views.
 
-**Result: memory meets its goal; pages cost about three times theirs, and a checkout about five times.**
+This file records the first layout, which met the memory goal while pages cost about three times theirs and a checkout
+about five times. [view-hot-paths.md](view-hot-paths.md) records its successor, which reversed the decision against native
+memory, and [view-partitions.md](view-partitions.md) compares replicated with partitioned views.
 [View storage](../docs/view-storage.md#measurements) has the current figures.
 
 ## Evidence before the first line

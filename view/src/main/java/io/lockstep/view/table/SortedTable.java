@@ -19,7 +19,7 @@ public final class SortedTable extends VersionedTable {
     /** A chunk is vacuumed when more than one in this many of its bytes are dead. Fewer stay until it is full. */
     private static final int DEAD_BYTES_DIVISOR = 4;
 
-    /** Reads and writes fetch whole chunks, so the best size depends on how much is read at once; see journal/view-layout.md. */
+    /** Reads and writes fetch whole chunks, so the best size depends on how much is read at once; see journal/view-hot-paths.md. */
     enum ChunkSize {
         FOR_ROWS(512, Arena.Pool.COMPACT),
         FOR_PAGES(1536, Arena.Pool.BULK);
