@@ -2,7 +2,7 @@ package io.lockstep.gateway.query;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -30,7 +30,7 @@ public final class RowSources {
         AtomicLong byteCount = new AtomicLong();
         return forEachPage(session, source, page -> {
                     if (byteCount.addAndGet(page.stream()
-                                    .mapToLong(ShardCall::estimateBytes)
+                                    .mapToLong(ShardStatement::estimateBytes)
                                     .sum())
                             > MAX_COLLECTED_BYTES) {
                         throw new SqlException(

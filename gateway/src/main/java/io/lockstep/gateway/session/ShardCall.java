@@ -6,7 +6,6 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.sql.catalog.Catalog;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +15,6 @@ public final class ShardCall {
     public interface Replanner {
         ShardPlan replan(Catalog catalog);
     }
-
-    private static final int FIXED_VALUE_BYTES = 16;
 
     private final @Nullable Replanner replanner;
     private ShardStatement statement;
@@ -67,20 +64,7 @@ public final class ShardCall {
     }
 
     long estimateBytes() {
-        return estimateBytes(statement.parameters()) + (statement.rows() == null ? 0 : statement.rows().length);
-    }
-
-    public static long estimateBytes(Object[] values) {
-        long byteCount = 0;
-        for (Object value : values) {
-            if (value instanceof String text) {
-                byteCount += text.length();
-            } else if (value instanceof byte[] bytes) {
-                byteCount += bytes.length;
-            } else if (!(value instanceof Long) && value instanceof List<?> elements) {
-                byteCount += estimateBytes(elements.toArray());
-            }
-        }
-        return byteCount + (long) FIXED_VALUE_BYTES * values.length;
+        return ShardStatement.estimateBytes(statement.parameters())
+                + (statement.rows() == null ? 0 : statement.rows().length);
     }
 }

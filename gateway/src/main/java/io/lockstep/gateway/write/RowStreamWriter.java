@@ -5,6 +5,7 @@ import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.storage.ByteKey;
@@ -95,7 +96,7 @@ final class RowStreamWriter {
             return bulkWriter.addRow(shardKey.bytes(), values);
         }
         buffer.add(new KeyedRow(shardKey, values));
-        bufferedBytes += ShardCall.estimateBytes(values);
+        bufferedBytes += ShardStatement.estimateBytes(values);
         if (buffer.size() < maxBufferedRows && bufferedBytes < BUFFER_BYTES) {
             return Futures.DONE;
         }

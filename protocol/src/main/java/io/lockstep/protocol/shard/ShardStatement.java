@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,24 @@ import org.jspecify.annotations.Nullable;
  *     {@code parameters} followed by that row as its parameters
  */
 public record ShardStatement(ShardPlan plan, @Nullable Object[] parameters, byte @Nullable [] rows) {
+    private static final int FIXED_VALUE_BYTES = 16;
+
     public ShardStatement(ShardPlan plan, @Nullable Object[] parameters) {
         this(plan, parameters, null);
+    }
+
+    /** Estimates the size of {@code values} in a message or a buffer, for admission and batching. */
+    public static long estimateBytes(@Nullable Object[] values) {
+        long byteCount = 0;
+        for (Object value : values) {
+            if (value instanceof String text) {
+                byteCount += text.length();
+            } else if (value instanceof byte[] bytes) {
+                byteCount += bytes.length;
+            } else if (!(value instanceof Long) && value instanceof List<?> elements) {
+                byteCount += estimateBytes(elements.toArray());
+            }
+        }
+        return byteCount + (long) FIXED_VALUE_BYTES * values.length;
     }
 }

@@ -3,6 +3,7 @@ package io.lockstep.shard.leader;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.Address;
 import io.lockstep.sql.SqlError;
@@ -16,7 +17,6 @@ final class ActiveRequest {
 
     private static final int LARGE_REQUEST_BYTES = 8 << 10;
     private static final int OVERHEAD_BYTES = 1024;
-    private static final int VALUE_BYTES = 32;
 
     final Request message;
     final Address sender;
@@ -39,11 +39,7 @@ final class ActiveRequest {
         long byteCount = 0;
         for (Operation.Call call : execute.calls()) {
             byteCount += call.rows() == null ? 0 : call.rows().length;
-            for (Object value : call.parameters()) {
-                byteCount += value instanceof String text
-                        ? text.length()
-                        : value instanceof byte[] bytes ? bytes.length : VALUE_BYTES;
-            }
+            byteCount += ShardStatement.estimateBytes(call.parameters());
         }
         return byteCount;
     }
