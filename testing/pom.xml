@@ -81,6 +81,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- Failsafe does not read the skipTests property by itself. -->
+          <skipTests>${skipTests}</skipTests>
           <!-- Each fork runs a cluster of its own. -->
           <forkCount>0.2C</forkCount>
           <systemPropertyVariables>
