@@ -25,7 +25,7 @@ class ReleasedDataIT {
     Path directory;
 
     static List<String> listReleases() {
-        return List.of("0.1.0");
+        return List.of("0.1.0", "0.2.0");
     }
 
     @ParameterizedTest
@@ -38,7 +38,7 @@ class ReleasedDataIT {
             }
             extractRelease(release, cluster.directory());
             cluster.startStoppedNodes();
-            assertContents(release, cluster);
+            assertContents(cluster);
         }
     }
 
@@ -53,7 +53,7 @@ class ReleasedDataIT {
                             cluster.getUrl(0),
                             directory.resolve("backup").toString())
                     .requireSuccess();
-            assertContents(release, cluster);
+            assertContents(cluster);
         }
     }
 
@@ -62,13 +62,13 @@ class ReleasedDataIT {
                 .requireSuccess();
     }
 
-    private static void assertContents(String release, TestCluster cluster) throws Exception {
+    private static void assertContents(TestCluster cluster) throws Exception {
         try (TestPostgres postgres = TestPostgres.start();
                 Connection reference = postgres.connect();
                 Statement expected = reference.createStatement();
                 Connection lockstep = cluster.connect(0);
                 Statement actual = lockstep.createStatement()) {
-            expected.execute(Files.readString(RELEASES.resolve(release + "/contents.sql"))
+            expected.execute(Files.readString(RELEASES.resolve("contents.sql"))
                     .replaceAll("CREATE INDEX.*", "")
                     .replace("MATERIALIZED ", ""));
             // The deletion retracts rows from the stored operator state.
