@@ -28,7 +28,8 @@ import java.util.stream.IntStream;
 final class RoutedPool implements RequestPool {
     private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
-    private record Partition(Queue<Request> backlog, List<HostPool> candidates) {}
+    /** A client that reaches all owners alternates among them. Other clients each prefer a different one. */
+private record Partition(Queue<Request> backlog, List<HostPool> candidates, boolean reachesAllOwners) {}
 
     private final ClientContext context;
     private final Supplier<List<List<HostAndPort>>> placementSource;
@@ -85,7 +86,7 @@ final class RoutedPool implements RequestPool {
 
     /** As much of the backlog as fits goes to one node, so that it shares a packet. */
     private void sendBacklog(Partition partition, long nowNanos) {
-        Collections.rotate(partition.candidates(), 1);
+        if (partition.reachesAllOwners()) { Collections.rotate(partition.candidates(), 1); }
         List<HostPool> pools = listConnected(partition.candidates());
         if (pools.isEmpty()) {
             // Any node can forward a request whose owners are down.
@@ -110,9 +111,7 @@ final class RoutedPool implements RequestPool {
         if (placement.equals(previous)) {
             return;
         }
-        List<List<HostAndPort>> candidates =
-                placement.stream().map(this::selectCandidates).toList();
-        Set<HostAndPort> hosts = ImmutableSet.copyOf(Iterables.concat(candidates));
+        Set<HostAndPort> hosts = ImmutableSet.copyOf(Iterables.concat(Lists.transform(placement, this::selectCandidates)));
         Map<HostAndPort, HostPool> unused = Maps.filterKeys(poolsByHost, host -> !hosts.contains(host));
         retiredPools.addAll(unused.values());
         unused.clear();
@@ -121,18 +120,19 @@ final class RoutedPool implements RequestPool {
                     host, _ -> new HostPool(context, host, Math.ceilDiv(connectionCount, hosts.size()), depth));
         }
         List<Partition> replaced = partitions;
-        partitions = candidates.stream()
-                .map(owners -> new Partition(
-                        new ArrayDeque<>(),
-                        new ArrayList<>(Lists.transform(owners, host -> requireNonNull(poolsByHost.get(host))))))
-                .toList();
+        partitions = placement.stream().map(this::createPartition).toList();
         replaced.forEach(partition -> partition.backlog().forEach(this::submit));
     }
 
-    /** Consecutive clients take consecutive ranges of {@code owners}, so that all owners have equally many clients. */
+    private Partition createPartition(List<HostAndPort> owners) {
+List<HostPool> candidates = new ArrayList<>(Lists.transform(selectCandidates(owners), host -> requireNonNull(poolsByHost.get(host))));
+return new Partition(new ArrayDeque<>(), candidates, candidates.size() == owners.size());
+}
+
+/** Consecutive clients start at consecutive {@code owners}, so that all owners have equally many clients. */
     private List<HostAndPort> selectCandidates(List<HostAndPort> owners) {
         int count = Math.min(owners.size(), NodeLatency.MAX_CANDIDATE_COUNT);
-        return IntStream.range(clientIndex * count, (clientIndex + 1) * count)
+        return IntStream.range(clientIndex, clientIndex + count)
                 .mapToObj(index -> owners.get(index % owners.size()))
                 .toList();
     }
