@@ -41,7 +41,7 @@ about 40% of a core; the tunnels took 60% of one, and compaction and the collect
 
 **Lag stops reads that carry no token.** Views lag by different amounts. A session that has read a fast view must wait
 for a slow one to reach the same cut. Nothing throttles writes when views fall behind, so a sustained overload of the
-projectors becomes a read outage. This is unsolved.
+projectors becomes a read outage. (The second round added write pacing and a wider common cut.)
 
 **The remaining tail.** At full load the median read per load generator ranged from 7 ms to 2.7 s, while token reads, on
 their own connections, had a p99 of 332 ms. So the queues were per connection. The benchmark binds each client thread to
@@ -69,3 +69,67 @@ machines, verifying all six had not finished after 85 s.
 - That reload stopped early in `reviews`, so the later runs had few loaded reviews, and orders from the void run.
 - Some load generators may have started 10 s before the others, and one extra generator ran unrecorded.
 - The client reports of a fault run on the 323 machines were lost.
+
+## Second round
+
+Every figure is one run, on builds that also took other changes, so no gain below is isolated or alternated.
+
+### Finding the tail
+
+| Servers | Change | Reads/s | p99 in ms: page, write, token read |
+| --- | --- | --- | --- |
+| 8 | [Replica choice and hot keys](replica-choice.md) in the client | 56,000 | 20, 96, 66 |
+| 8 | Pre-touched heap, more read connections | 56,000 | 24, 29, 33 |
+| 64 | The same, with 4 partitions | 459,000 | 59, 79, 155 |
+| 64 | View checkpoints without RocksDB, two exchanges instead of three | 459,000 | 475, 87, 141 |
+| 64 | Aligned rounds of at least 4.4 ms (9 of 14 reports) | 459,000 | 299, 83, 255 |
+| 64 | Few peers per gateway, bounded cache eviction, 8 view partitions | 459,000 | 34, 70, 93 |
+| 64 | A wider common cut, 8 projector partitions, 4 more generators | 461,000 | 30, 66, 69 |
+| 64 | A build 20 minutes newer, a shorter warm-up (5 of 18 reports) | 461,000 | 37, 72, 84 |
+
+Profiles did not explain the tail. A temporary watchdog that printed the stack of any event loop stalled for 40 ms did:
+
+- **View nodes were in TLS handshakes**, minutes after the start. Any pin that was alive at a 100 ms tick went to all
+  view nodes, and forwarded reads chose random replicas. Pins now wait 100 ms and, for a paged read, go to one
+  partition; each loop prefers the same replica. Stalls of view loops fell from 164 to 5 per minute.
+- **Shard nodes evicted a quarter of their log cache at once**, for up to 150 ms. Their stalls fell from 25 to 0.
+- **Lag of over 100 ms split a node's views**, so reads without a token waited. The tolerance is now 20 cut intervals,
+  counted from the node's newest view.
+- With 4 projector partitions, all views lagged together for about a second at a time. We suspect one projector's
+  collection, since every consumer depends on every partition. 8 partitions hid it. Subscribing to both twins was not built.
+
+**A wrong guess:** shard nodes used 66% of their CPU at 930 writes/s and 71% at 2,500, so we expected a minimum round
+interval to free a lot. It took them to 62%, and their packets from 38,000/s to 29,000/s.
+
+ZGC did not help one-core nodes: at 28,000 reads/s on 12 of them, write p99 was 125 ms against 79 ms with G1.
+
+### 291 servers
+
+| Cut interval, client | Reads/s | p99 in ms: page, write, token read |
+| --- | --- | --- |
+| 25 ms, alternating replicas | 1,008,000; 1,512,000; 2,017,000 | 43, 62, 130; 71, 87, 166; 258, 144, 225 |
+| 50 ms, one preferred replica | 1,513,000; 2,016,000 | 140, 62, 136; 774, 86, 303 |
+| The same, later, while machines were being added | 1,210,000; 1,513,000 | 89, 44, 144; 395, 54, 268 |
+
+The replicas of one partition were saturated in every run, even at half the load. We blamed the refreshes of shared
+results and made clients keep to one node, **which did not help**. Key 1 is the top product, seller and customer, and all
+three hash alike. A profile showed half of the page work in paged or forwarded reads. The benchmark reads whole histories,
+and that customer's grows with every run, which would explain why later runs were worse; this is unconfirmed. The fix
+would be more replicas for a busy partition, which placement does not do.
+
+Loading 270,000 products into the cold cluster took 109 s, against 3 to 8 s for fewer products on 64 servers. It is the
+first use of the links between shard leaders. The cause is unknown.
+
+### 1,000 machines
+
+The run was shorter and less clean than planned, and the budget allowed no second one.
+
+- The one-core machines began their schedule 30 s late. We realigned their windows by time, so the full rate was never
+  offered at once, and the view nodes died in two groups.
+- The new nodes had 45 s of traffic before the measurement. The test network reported silent links to several of them.
+- The tail broke when the shard delay and the one-core generators' highest rate began together. The median generator's
+  p99 was still 63 ms and the worst was 32 s, so the first 20 s may be overloaded generators.
+- Later all generators suffered, and the median view node went from 45% to 81% CPU. We suspect a feedback loop: once
+  views lag, waiting reads hedge to more and more of their 20 siblings, and each new peer costs a handshake. Unconfirmed.
+
+Runs with stock clients overloaded 64 servers at 132,000 pipelined reads/s; one unpipelined run lost its reports.

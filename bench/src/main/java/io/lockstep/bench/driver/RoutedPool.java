@@ -29,7 +29,7 @@ final class RoutedPool implements RequestPool {
     private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
     /** A client that reaches all owners alternates among them. Other clients each prefer a different one. */
-private record Partition(Queue<Request> backlog, List<HostPool> candidates, boolean reachesAllOwners) {}
+    private record Partition(Queue<Request> backlog, List<HostPool> candidates, boolean reachesAllOwners) {}
 
     private final ClientContext context;
     private final Supplier<List<List<HostAndPort>>> placementSource;
@@ -86,7 +86,9 @@ private record Partition(Queue<Request> backlog, List<HostPool> candidates, bool
 
     /** As much of the backlog as fits goes to one node, so that it shares a packet. */
     private void sendBacklog(Partition partition, long nowNanos) {
-        if (partition.reachesAllOwners()) { Collections.rotate(partition.candidates(), 1); }
+        if (partition.reachesAllOwners()) {
+            Collections.rotate(partition.candidates(), 1);
+        }
         List<HostPool> pools = listConnected(partition.candidates());
         if (pools.isEmpty()) {
             // Any node can forward a request whose owners are down.
@@ -111,7 +113,8 @@ private record Partition(Queue<Request> backlog, List<HostPool> candidates, bool
         if (placement.equals(previous)) {
             return;
         }
-        Set<HostAndPort> hosts = ImmutableSet.copyOf(Iterables.concat(Lists.transform(placement, this::selectCandidates)));
+        Set<HostAndPort> hosts =
+                ImmutableSet.copyOf(Iterables.concat(Lists.transform(placement, this::selectCandidates)));
         Map<HostAndPort, HostPool> unused = Maps.filterKeys(poolsByHost, host -> !hosts.contains(host));
         retiredPools.addAll(unused.values());
         unused.clear();
@@ -125,11 +128,12 @@ private record Partition(Queue<Request> backlog, List<HostPool> candidates, bool
     }
 
     private Partition createPartition(List<HostAndPort> owners) {
-List<HostPool> candidates = new ArrayList<>(Lists.transform(selectCandidates(owners), host -> requireNonNull(poolsByHost.get(host))));
-return new Partition(new ArrayDeque<>(), candidates, candidates.size() == owners.size());
-}
+        List<HostPool> candidates = new ArrayList<>(
+                Lists.transform(selectCandidates(owners), host -> requireNonNull(poolsByHost.get(host))));
+        return new Partition(new ArrayDeque<>(), candidates, candidates.size() == owners.size());
+    }
 
-/** Consecutive clients start at consecutive {@code owners}, so that all owners have equally many clients. */
+    /** Consecutive clients start at consecutive {@code owners}, so that all owners have equally many clients. */
     private List<HostAndPort> selectCandidates(List<HostAndPort> owners) {
         int count = Math.min(owners.size(), NodeLatency.MAX_CANDIDATE_COUNT);
         return IntStream.range(clientIndex, clientIndex + count)
