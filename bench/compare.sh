@@ -4,7 +4,8 @@
 set -euo pipefail
 
 : "${SERVER_CPUS:=0,1,2,3,4,5}" "${CLIENT_CPUS:=8-$(($(nproc) - 1))}" "${CUSTOMERS:=200000}" "${BEST_SELLER_ORDERS:=3000000}"
-: "${ROUNDS:=3}" "${DURATION:=30}" "${NODE_MEMORY:=12g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
+: "${ROUNDS:=3}" "${DURATION:=30}" "${NODE_MEMORY:=24g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
+: "${READ_BATCH_MS:=1}"
 # BASELINE names the bin/lockstep of another checkout, which is then measured too.
 : "${BASELINE:=}"
 
@@ -80,12 +81,12 @@ start_postgres() {
 
 measure_capacity() {
   for system in "${!urls[@]}"; do
-    local connections=(--warmup 60 --write-connections 768)
+    local connections=(--warmup 60 --threads 4 --write-connections 768)
     [[ $system != postgres ]] || connections=(--threads 4 --connections 12 --write-connections 24)
     select_server "$system"
     echo "== capacity $system, round $1"
     run_client "$lockstep" bench run --customers "$CUSTOMERS" --find-capacity --duration "$DURATION" --seed "$1" \
-      --output "$output/$system-$1.json" "${connections[@]}"
+      --read-batch-ms "$READ_BATCH_MS" --output "$output/$system-$1.json" "${connections[@]}"
   done
 }
 

@@ -97,10 +97,68 @@ attributed to the innermost role. The roofline is 11.4 µs: 1.3 for the socket, 
 | Compiler and collector | 5% | 2.2 |
 | Other | 10% | 4.4 |
 
-The largest gaps, none of them closed:
+The largest gaps at that time:
 
 1. **Pages take 12.8 µs against 2.6.** Dependent cache misses cost over 300 ns on these machines. Lookup rows are not
    pre-encoded ([view-layout.md](view-layout.md)).
 2. **Compaction** wrote up to 260 MB/s. View checkpoints rewrite whole chunks into RocksDB, which rewrites them again.
 3. **Writes stop near 13,000/s** whether there are 4 or 13 reads for each, with 768 connections. The loop that holds the
    shards, Raft and the projector was the busiest, at 80 to 89%.
+
+## Closing those gaps
+
+[View hot paths](view-hot-paths.md), [background storage](background-storage.md), [replication rounds](write-rounds.md),
+[client scheduling](overload.md) and [huge pages](collector.md) have entries of their own. Two smaller changes:
+
+- The record codec composes one method handle per record. Profiles put the gain at about 5 µs per write; a microbenchmark
+  gave 134, 247 and 212 ns per record before, and 155, 164 and 85 after.
+- Waiting writers held the grown output buffers, so readers kept growing new ones: 16% of all allocation and 3% of the CPU.
+  One buffer now passes between the connections of a loop.
+
+### Why a loop stalls
+
+A temporary probe logged every task over 3 ms, with its CPU time and stack. Half of the stalled time was off the CPU. The
+kernel ticks every 4 ms, and a thread that gets a busy core keeps it until the next tick, **whatever slice it asks for**;
+niceness only makes that rarer. Niceness also counts only within one session, so an unpinned thread of one node took half
+a core from another node's loop. `--pin-cpus` now confines all threads. The idle policy would remove these stalls, but a
+process cannot leave it without privileges, and a busy loop would starve its own checkpoints.
+
+Settings changed every 4 s within one run on a shared machine. Cells are the median window's p99 in ms.
+
+| At 75,000 reads/s, an early build | Page | Write |
+| --- | ---: | ---: |
+| Other threads on all six cores, niceness 5 | 25 | 49 |
+| Confined, niceness 5 | 22 | 59 |
+| Confined, niceness 12 | 16 | 44 |
+| Confined, niceness 19 | 16 | 39 |
+| Confined, niceness 12, loops not pinned | 41 | 189 |
+
+| At 150,000 reads/s, a late build | Page | Write | Token read |
+| --- | ---: | ---: | ---: |
+| Rounds of 5 ms, niceness 5, client slices up to 1 ms | 10.8 | 37 | 30 |
+| Rounds of 3 ms | 8.9 | 25 | 25 |
+| Rounds of 3 ms, slices up to 0.3 ms | 8.1 | 18 | 18 |
+| Rounds of 3 ms, niceness 12 | 6.4 | 18 | 20 |
+| Rounds of 3 ms, niceness 8, other threads off the shards' core | 7.5 | 20 | 24 |
+
+At 197,000 reads/s, short slices left reads queueing (29 against 12 ms), and niceness 12 stretched a young collection to
+9.6 s. We chose 3 ms rounds, 1 ms slices, and niceness 8 for the collector and 10 for the rest.
+
+Moving the projector to the view writer's loop, to balance two loops, gained nothing: 259,000, 230,000 and 68,000 reads/s
+against 230,000, 248,000 and 223,000. We did not find the cause of the last of those three.
+
+### What remains
+
+One profile at saturation. The roofline would be 11 µs per read; the steadier machine needs about 25.
+
+| Stage | Share of CPU |
+| --- | ---: |
+| Views: reading pages and applying changes; over a quarter of it waits for memory | 36% |
+| Sockets and polling, including waking the client on another core | 18% |
+| Shards, with their client and write-behind | 11% |
+| Compaction, flushes and view checkpoints | 8% |
+| Protocol and gateway | 7% |
+| Raft and the log | 6% |
+| Projectors | 4% |
+| Collector and compiler | 2% |
+| Other | 8% |
