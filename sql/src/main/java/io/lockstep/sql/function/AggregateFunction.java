@@ -41,13 +41,23 @@ public enum AggregateFunction {
         return switch (this) {
             case COUNT -> SqlType.BIGINT;
             case SUM, AVG -> type.isArray() ? null : findArithmeticResultType(type);
-            case MIN, MAX ->
-                type.is(TypeKind.VARCHAR) ? SqlType.TEXT : "NSDTA".indexOf(type.category()) >= 0 ? type : null;
+            case MIN, MAX -> findExtremeResultType(argumentTypes.getFirst());
             case BOOL_AND, BOOL_OR -> type.is(TypeKind.BOOLEAN) ? type : null;
             case STRING_AGG -> argumentTypes.stream().allMatch(SqlType::isString) ? SqlType.TEXT : null;
             case ARRAY_AGG -> type.isArray() ? null : type.arrayType();
             case JSONB_AGG -> SqlType.JSONB;
         };
+    }
+
+    private static @Nullable SqlType findExtremeResultType(SqlType type) {
+        if (type.is(TypeKind.BPCHAR)) {
+            // Values are stored without trailing spaces, so the output needs the length to pad them.
+            return type;
+        }
+        if (type.is(TypeKind.VARCHAR)) {
+            return SqlType.TEXT;
+        }
+        return "NSDTA".indexOf(type.category()) >= 0 ? type.withoutTypmod() : null;
     }
 
     private @Nullable SqlType findArithmeticResultType(SqlType type) {
