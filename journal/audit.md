@@ -77,3 +77,18 @@ at the 10 ms limit.
 
 **Idle CPU** was 0.06 cores per node during a pass, in both versions. An unchanged cluster now rests for an hour after a clean
 pass, and then uses 0.022 to 0.027 cores per node, mostly for heartbeats.
+
+## Slow links
+
+On 291 servers, `lockstep verify` failed for one of six views with "an audit worker is not running its job". The coordinator
+waited 20 s for a worker, but three other timeouts were shorter. `AuditNetworkSimulationTest` reproduced that message through
+each of the first two. Which one occurred on the servers is unknown.
+
+| Timeout | Failure | Now |
+| --- | --- | --- |
+| A consumer waited 10 s for its producer to start | A job start was lost for 12 s | It waits until the coordinator cancels it. |
+| A worker dropped its job 15 s after the last poll, and polls ended once it had sent its last page | That page was lost for 17 s | The coordinator renews every lease until all workers have finished, and the lease outlasts its retries. |
+| Every call expired after 2 s | With a delay of 3 s, every response was discarded | The timeout grows from 2 to 11 s. |
+
+Workers therefore no longer wait for their exchanges to drain before they report. The cost is that the workers of a crashed
+coordinator keep their memory for 70 s instead of 15.

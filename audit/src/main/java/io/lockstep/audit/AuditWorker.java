@@ -25,8 +25,11 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     /** A job and its outcome are dropped after this many poll intervals without a request. */
     private static final int MAX_IDLE_TICKS = 15;
 
-    /** The workers of a reference query start at slightly different times. */
-    private static final long UNKNOWN_JOB_DELAY_NANOS = MILLISECONDS.toNanos(20);
+    /** A worker of a reference query cannot restart alone, so its lease outlasts all retries of {@link AuditClient}. */
+    private static final int MAX_REFERENCE_IDLE_TICKS = 70;
+
+    /** Paces the polls of a consumer that has started before this producer. */
+    private static final long UNKNOWN_JOB_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
     /** About what a replica spends on one page of row hashes. */
     private static final long REPLICA_PAGE_NANOS = MICROSECONDS.toNanos(200);
@@ -74,10 +77,11 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     private void fetchRows(AuditMessage.FetchRows request, Consumer<Message> responder) {
         Job job = jobsById.get(request.jobId());
         if (job == null || job.reference == null) {
-            context.loop()
-                    .schedule(
-                            UNKNOWN_JOB_DELAY_NANOS,
-                            () -> responder.accept(new AuditMessage.Failed(ExchangeReader.UNKNOWN_JOB)));
+            // The request may have overtaken the job. If that never arrives, the coordinator cancels the consumer.
+            Message response = request.pageIndex() == 0
+                    ? new AuditMessage.Running()
+                    : new AuditMessage.Failed(ExchangeReader.WORKER_RESTARTED);
+            context.loop().schedule(UNKNOWN_JOB_DELAY_NANOS, () -> responder.accept(response));
         } else {
             job.reference.fetchRows(request, responder);
         }
@@ -141,7 +145,7 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
             if (reference != null) {
                 reference.sendKeepAlives();
             }
-            if (++idleTickCount > MAX_IDLE_TICKS) {
+            if (++idleTickCount > (reference == null ? MAX_IDLE_TICKS : MAX_REFERENCE_IDLE_TICKS)) {
                 removeJob(request.jobId());
             } else {
                 timer = context.loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, this::onTick);

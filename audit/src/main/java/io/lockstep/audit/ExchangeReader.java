@@ -23,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** One worker's receiving side of an exchange. It requests or buffers one page of each producer at a time. */
 final class ExchangeReader implements RowSource {
     static final SqlError WORKER_RESTARTED = new SqlError(SqlState.CANNOT_CONNECT_NOW, "an audit worker has restarted");
-    static final SqlError UNKNOWN_JOB =
-            new SqlError(SqlState.CANNOT_CONNECT_NOW, "an audit worker is not running its job");
-
-    private static final int MAX_UNKNOWN_JOB_RESPONSES = 500;
 
     private final AuditClient client;
     private final LongFunction<AuditMessage.FetchRows> requestFactory;
@@ -79,7 +75,6 @@ final class ExchangeReader implements RowSource {
         private Cancellable call = Cancellable.NONE;
         private AuditMessage.@Nullable ExchangePage lastPage;
         private long receivedPageCount;
-        private int unknownJobCount;
 
         Producer(Address address) {
             this.address = address;
@@ -91,7 +86,7 @@ final class ExchangeReader implements RowSource {
                     requestFactory.apply(receivedPageCount),
                     AuditMessage.ExchangePage.class,
                     this::onPage,
-                    this::onError);
+                    request::fail);
         }
 
         private void onPage(AuditMessage.ExchangePage page) {
@@ -103,14 +98,6 @@ final class ExchangeReader implements RowSource {
             receivedPageCount++;
             readyProducers.add(this);
             deliverPage();
-        }
-
-        private void onError(SqlError error) {
-            if (error.equals(UNKNOWN_JOB) && receivedPageCount == 0 && ++unknownJobCount < MAX_UNKNOWN_JOB_RESPONSES) {
-                requestPage();
-            } else {
-                request.fail(error);
-            }
         }
     }
 }

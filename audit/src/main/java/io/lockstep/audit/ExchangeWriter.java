@@ -29,8 +29,6 @@ final class ExchangeWriter {
     private final ToIntFunction<Object[]> partitioner;
     private final List<Channel> channels;
     private @Nullable SqlError failure;
-    private @Nullable Runnable onDrained;
-    private boolean isStarted;
     private boolean isFetching;
     private boolean isInputConsumed;
 
@@ -45,7 +43,6 @@ final class ExchangeWriter {
     void fetchRows(AuditMessage.FetchRows request, Consumer<Message> responder) {
         Channel channel = channels.get(request.consumerIndex());
         if (request.pageIndex() == channel.sentPageCount) {
-            isStarted = true;
             channel.poll.setResponder(responder);
             advance();
         } else if (request.pageIndex() == channel.sentPageCount - 1) {
@@ -59,30 +56,18 @@ final class ExchangeWriter {
         channels.forEach(channel -> channel.poll.sendKeepAlive());
     }
 
-    /** Runs {@code callback} once every consumer was sent its last page, or at once if none has asked for rows. */
-    void awaitDrained(Runnable callback) {
-        onDrained = callback;
-        advance();
-    }
-
     void close() {
         input.close();
     }
 
     private void advance() {
         channels.forEach(Channel::sendPageIfReady);
-        if (isStarted
-                && failure == null
+        if (failure == null
                 && !isFetching
                 && !isInputConsumed
                 && channels.stream().allMatch(channel -> channel.rows.size() < MAX_BUFFER_BYTES)) {
             isFetching = true;
             input.fetch(this::partitionPage, this::fail);
-        }
-        Runnable callback = onDrained;
-        if (callback != null && (!isStarted || channels.stream().allMatch(Channel::isFinished))) {
-            onDrained = null;
-            callback.run();
         }
     }
 
@@ -110,10 +95,6 @@ final class ExchangeWriter {
         private ByteWriter rows = new ByteWriter();
         private AuditMessage.@Nullable ExchangePage lastPage;
         private long sentPageCount;
-
-        boolean isFinished() {
-            return lastPage != null && lastPage.isLast();
-        }
 
         void sendPageIfReady() {
             if (failure != null) {

@@ -30,35 +30,15 @@ record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut c
             Consumer<SqlError> onError) {
         List<Address> workerByShard = assignShards();
         List<Address> workers = workerByShard.stream().distinct().toList();
-        var request = new AuditMessage.RunJob(
-                context.loop().random().nextLong(),
-                new AuditJob.DigestReference(
-                        definition,
-                        cut,
-                        workers,
-                        workerByShard.stream().map(workers::indexOf).toList(),
-                        bucketCount,
-                        sampledBuckets,
-                        mode.isBackground()));
-        List<Cancellable> jobs = new ArrayList<>();
-        Cancellable allJobs = () -> jobs.forEach(Cancellable::cancel);
-        Runnable countdown = Steps.createCountdown(workers.size(), onEnd);
-        for (Address worker : workers) {
-            jobs.add(context.workers()
-                    .pollWorker(
-                            worker,
-                            request,
-                            AuditMessage.Digested.class,
-                            result -> {
-                                onResult.accept(result);
-                                countdown.run();
-                            },
-                            error -> {
-                                allJobs.cancel();
-                                onError.accept(error);
-                            }));
-        }
-        return allJobs;
+        var job = new AuditJob.DigestReference(
+                definition,
+                cut,
+                workers,
+                workerByShard.stream().map(workers::indexOf).toList(),
+                bucketCount,
+                sampledBuckets,
+                mode.isBackground());
+        return context.workers().runReferenceJob(job, onResult, onEnd, onError);
     }
 
     /** Gives each shard to the live replica that has the fewest so far. Without one, this node tries to scan it. */

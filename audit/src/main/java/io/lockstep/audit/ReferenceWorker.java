@@ -58,15 +58,14 @@ final class ReferenceWorker {
         job.sampledBuckets().forEach(sampledBuckets::set);
     }
 
-    /** Starts the work. {@code onDigested} runs only once the other workers have been sent all their rows. */
+    /** Starts the work. Other workers can still fetch rows after {@code onDigested}, until it is cancelled. */
     Cancellable start(Consumer<AuditMessage.Digested> onDigested, Consumer<SqlError> onError) {
         plan.exchanges().forEach(exchange -> writers.add(createWriter(exchange)));
         RowSource rows = execute(plan.root());
         RowDigests digests =
                 RowDigests.createEmpty(job.bucketCount() * job.definition().viewPartitions());
-        Runnable onDrained = () -> onDigested.accept(new AuditMessage.Digested(digests.encode(), sampledRows));
-        digestPages(
-                rows, digests, () -> Steps.runConcurrently(writers, ExchangeWriter::awaitDrained, onDrained), onError);
+        Runnable onEnd = () -> onDigested.accept(new AuditMessage.Digested(digests.encode(), sampledRows));
+        digestPages(rows, digests, onEnd, onError);
         return () -> {
             rows.close();
             writers.forEach(ExchangeWriter::close);

@@ -39,6 +39,7 @@ final class RelationAudit {
     private final List<DataflowAudit> dataflows;
     private final Cancellable tablePin;
     private final Cancellable viewPin;
+    private Cancellable detailedAudit = Cancellable.NONE;
     private boolean isStopped;
 
     private RelationAudit(
@@ -98,7 +99,8 @@ final class RelationAudit {
     private void compareDigests() {
         dataflows.forEach(DataflowAudit::compareDigests);
         if (mode == AuditMode.BACKGROUND && listChecks().stream().anyMatch(ReplicaCheck::hasDifferingRows)) {
-            start(context, relationId, AuditMode.DETAILED, this::onDetailedAuditFinished, _ -> repairAndFinish());
+            detailedAudit = start(
+                    context, relationId, AuditMode.DETAILED, this::onDetailedAuditFinished, _ -> repairAndFinish());
         } else {
             Steps.runConcurrently(dataflows, DataflowAudit::fetchSamples, this::repairAndFinish);
         }
@@ -163,6 +165,7 @@ final class RelationAudit {
 
     private void stop() {
         isStopped = true;
+        detailedAudit.cancel();
         dataflows.forEach(DataflowAudit::cancel);
         tablePin.cancel();
         viewPin.cancel();

@@ -11,13 +11,15 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs jobs on audit workers. Use it on the loop of its lane. */
 public final class AuditClient {
-    private static final long CALL_TIMEOUT_NANOS = 2 * AuditMessage.POLL_INTERVAL_NANOS;
+    /** Each timeout is one poll interval longer than the previous one, so they add up to 65 intervals. */
     private static final int MAX_CONSECUTIVE_TIMEOUTS = 10;
 
     private final RpcEndpoint rpc;
@@ -63,6 +65,20 @@ public final class AuditClient {
         return pollWorker(worker, new AuditMessage.RunJob(jobId, job), resultType, onResult, onError);
     }
 
+    /**
+     * Runs {@code job} on all its workers and passes the result of each to {@code onResult}. A worker that has finished
+     * still serves rows to the others, so its lease is renewed until all have finished or one has failed.
+     */
+    public Cancellable runReferenceJob(
+            AuditJob.DigestReference job,
+            Consumer<AuditMessage.Digested> onResult,
+            Runnable onEnd,
+            Consumer<SqlError> onError) {
+        ReferenceRun run = new ReferenceRun(job);
+        run.start(onResult, onEnd, onError);
+        return run::cancel;
+    }
+
     /** Repeats {@code request} until it has an outcome. Fails with 57P03 if {@code worker} stops answering. */
     public <T extends AuditMessage> Cancellable pollWorker(
             Address worker,
@@ -73,6 +89,54 @@ public final class AuditClient {
         Poller poller = new Poller(worker, request, result -> onResult.accept(resultType.cast(result)), onError);
         poller.sendRequest(0);
         return poller::cancel;
+    }
+
+    private final class ReferenceRun {
+        private final List<Address> workers;
+        private final AuditMessage.RunJob request;
+        private final List<Cancellable> polls = new ArrayList<>();
+        private final List<Address> finishedWorkers = new ArrayList<>();
+        private Cancellable renewalTimer = Cancellable.NONE;
+
+        ReferenceRun(AuditJob.DigestReference job) {
+            workers = job.workers();
+            request = new AuditMessage.RunJob(rpc.endpoint().loop().random().nextLong(), job);
+        }
+
+        void start(Consumer<AuditMessage.Digested> onResult, Runnable onEnd, Consumer<SqlError> onError) {
+            renewLeases();
+            for (Address worker : workers) {
+                polls.add(pollWorker(
+                        worker,
+                        request,
+                        AuditMessage.Digested.class,
+                        result -> {
+                            finishedWorkers.add(worker);
+                            onResult.accept(result);
+                            if (finishedWorkers.size() == workers.size()) {
+                                cancel();
+                                onEnd.run();
+                            }
+                        },
+                        error -> {
+                            finishedWorkers.add(worker);
+                            cancel();
+                            onError.accept(error);
+                        }));
+            }
+        }
+
+        void cancel() {
+            renewalTimer.cancel();
+            polls.forEach(Cancellable::cancel);
+            finishedWorkers.forEach(worker -> rpc.endpoint().send(worker, new AuditMessage.CancelJob(request.jobId())));
+            finishedWorkers.clear();
+        }
+
+        private void renewLeases() {
+            finishedWorkers.forEach(worker -> rpc.endpoint().send(worker, request));
+            renewalTimer = rpc.endpoint().loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, this::renewLeases);
+        }
     }
 
     private final class Poller {
@@ -90,7 +154,9 @@ public final class AuditClient {
         }
 
         void sendRequest(int timeoutCount) {
-            call = rpc.call(worker, request, CALL_TIMEOUT_NANOS, this::onResponse, () -> onTimeout(timeoutCount + 1));
+            // A late response is discarded, so a fixed timeout would never succeed on a slow link.
+            long timeoutNanos = (2 + timeoutCount) * AuditMessage.POLL_INTERVAL_NANOS;
+            call = rpc.call(worker, request, timeoutNanos, this::onResponse, () -> onTimeout(timeoutCount + 1));
         }
 
         void cancel() {
