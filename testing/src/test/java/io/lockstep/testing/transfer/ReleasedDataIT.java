@@ -7,11 +7,13 @@ import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.Relations;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.process.TestPostgres;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,8 +39,11 @@ class ReleasedDataIT {
                 MoreFiles.deleteRecursively(cluster.getDataDirectory(nodeId));
             }
             extractRelease(release, cluster.directory());
+            List<Path> blockFiles = listViewBlockFiles(cluster.directory());
             cluster.startStoppedNodes();
             assertContents(cluster);
+            // A replica that cannot read its checkpoint deletes these files, and recomputes the same rows.
+            blockFiles.forEach(file -> assertThat(file).exists());
         }
     }
 
@@ -60,6 +65,13 @@ class ReleasedDataIT {
     private static void extractRelease(String release, Path target) {
         Commands.run("tar", "-xzf", RELEASES.resolve(release + "/stored.tar.gz").toString(), "-C", target.toString())
                 .requireSuccess();
+    }
+
+    private static List<Path> listViewBlockFiles(Path clusterDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(clusterDirectory)) {
+            return files.filter(file -> file.getFileName().toString().startsWith("blocks-"))
+                    .toList();
+        }
     }
 
     private static void assertContents(TestCluster cluster) throws Exception {
