@@ -32,6 +32,8 @@ The newer builds also had a faster record codec. Profiles attribute about 5 us o
 nothing in execution, and a late batch costs a whole round. Commit bf20bcd has it and 3bcbf58 removes it. It was not
 measured with several loops per node, where it would save more frames.
 
+On six cores with the full mix, rounds of 3 ms had the better p99, and they are now the maximum ([tail latency](tail-latency.md)).
+
 ## Pacing by utilization
 
 A threshold on the entry rate cannot be low, because it would slow down a few connections in a closed loop on an idle node.
