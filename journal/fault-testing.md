@@ -66,11 +66,41 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 | 4fb43b0 with 69c9475 | 5 processes | 4 | 14 | 45,000 | 85,000 | Passed |
 | 4fb43b0 with 69c9475 | 9 machines | 1 | 10 | 32,000 | 59,000 | Passed |
 | fee6a38 | 3 processes on the shared machine | 5 | 7 | 15,000 | 30,000 | Passed |
+| a065aa4 | 9 machines | 1 | 10 | 30,000 | 56,000 | Passed |
 
 From a5c949d on, the five processes had an 8-core virtual machine to themselves, and the nine machines had one continuous
-background run. In the last run two recording clients hung in their login to a node that had lost power, because the socket
+background run. In the run of 4fb43b0 two recording clients hung in their login to a node that had lost power, because the socket
 timeout began only after the login. We closed those two sockets, and the recorder then read the final state, seven minutes
 late. So that run says nothing about the 30 s bound of P1. The timeout now covers the login (8145afd).
+
+## The run of a065aa4
+
+One run, with the unchanged schedule and no intervention. All eleven checkers passed on 30,145 acknowledged writes and 55,708 answered
+reads, among 21 builds and 27 `ALTER SYSTEM` statements. `lockstep verify` found all 12 views equal, and no node logged an error.
+
+**P1's bound.** `FinalReader` starts its 30 s after the final table read, which here came 36 s after all nodes were `up`, because the
+recorder first waited for a DDL client's socket timeout. So we computed from the history, for each view read, the age of the oldest acknowledged
+write beyond its positions. The nodes were `up` 40 s after their restart; from then on that age was at most 0.7 s. Its maximum was 36 s
+during that restart, and 16 s before it, around a partition.
+
+**Background load.** Of 25.4 million operations, 7,924,475 hit the client's timeout and 38,887 got an error, 37,524 of them `53000`.
+Seconds are those of the load's schedule, which began about 20 s after that of the faults.
+
+| Seconds | State | Timeouts | Share of the period |
+| --- | --- | --- | --- |
+| 0 to 165 | Reads at their full rate; writes queue, from before the first fault | 84,077 | 1% |
+| 165 to 385 | Views in two partitions; rebuilds, drains and faults | 4,408,913 | 36% |
+| 385 to 460 | Power loss of all nodes, and recovery | 3,431,485 | 83% |
+
+633 read-only transactions failed with `40001` because a view no longer had their cut. All but one named `ledger_sorted_pages`, whose flat
+join was merging cuts, as the manual describes.
+
+Two observations broke no promise and remain open:
+
+- In the 32 s before the last power loss, 233 reads timed out waiting for a shard's leader, through all nine nodes: about three in four
+  `'latest'` reads. 219 named shard 27 or 41, both of which acknowledged writes meanwhile. Drains were moving replicas; no fault was in force.
+- After that power loss the benchmark completed at most 6 writes per second until its end, while the recorder's writes returned to their
+  earlier rate. [The previous run](node-return.md#the-background-load-on-nine-machines) also lost most of its writes there.
 
 ## Wrong guesses
 
