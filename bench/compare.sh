@@ -90,12 +90,23 @@ measure_capacity() {
   done
 }
 
+# pgbench connects to one host, so each node gets a process with its share of the clients.
+run_pgbench() {
+  local url=${urls[$1]} node_count=3 port index
+  [[ $1 != postgres ]] || node_count=1
+  port=${url##*:}
+  port=${port%/*}
+  for ((index = 0; index < node_count; index++)); do
+    run_client "$root/bench/run_pgbench_mix.sh" "${url%:*}:$((port + index))/${url##*/}" "$CUSTOMERS" \
+      --client $(($2 / node_count)) --jobs 8 --time "$DURATION" &
+  done | awk -v expected="$node_count" '/^tps/ { sum += $3; count++ } END { print count == expected ? "tps = " sum : "failed" }'
+}
+
 measure_pgbench() {
   for system in "${!urls[@]}"; do
     select_server "$system"
     for clients in 24 96 768; do
-      echo "== pgbench $system, $clients clients, round $1: $(run_client "$root/bench/run_pgbench_mix.sh" \
-        "${urls[$system]}" "$CUSTOMERS" --client "$clients" --jobs 12 --time "$DURATION" | grep '^tps')"
+      echo "== pgbench $system, $clients clients, round $1: $(run_pgbench "$system" "$clients")"
     done
   done
 }
