@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
-import io.lockstep.runtime.system.ClusterSecret;
-import io.lockstep.runtime.system.PeerSettings;
 import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
+import io.lockstep.runtime.system.peer.ClusterSecret;
+import io.lockstep.runtime.system.peer.PeerSettings;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;

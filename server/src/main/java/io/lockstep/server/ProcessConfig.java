@@ -1,6 +1,6 @@
 package io.lockstep.server;
 
-import io.lockstep.runtime.system.PeerSettings;
+import io.lockstep.runtime.system.peer.PeerSettings;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

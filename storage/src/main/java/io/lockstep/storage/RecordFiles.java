@@ -2,14 +2,15 @@ package io.lockstep.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
+import io.lockstep.runtime.codec.Checksums;
 import io.lockstep.runtime.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -66,9 +67,7 @@ public final class RecordFiles {
     }
 
     private static int computeChecksum(int version, byte[] body) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(Ints.toByteArray(version));
-        checksum.update(body);
-        return (int) checksum.getValue();
+        byte[] checked = Bytes.concat(Ints.toByteArray(version), body);
+        return Checksums.computeCrc32c(checked, 0, checked.length);
     }
 }

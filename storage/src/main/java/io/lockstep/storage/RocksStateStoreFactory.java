@@ -162,6 +162,8 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     @Override
     public void close() {
         options.close();
+        blobOptions.close();
+        compaction.close();
         bloomFilter.close();
         writeBuffers.close();
         cache.close();

@@ -74,7 +74,11 @@ class ArchitectureTest {
                 .orShould()
                 .dependOnClassesThat()
                 .resideInAnyPackage(
-                        "io.lockstep.runtime.system", "java.nio.channels..", "io.netty.channel..", "org.rocksdb..")
+                        "io.lockstep.runtime.system..",
+                        "io.lockstep.runtime.os",
+                        "java.nio.channels..",
+                        "io.netty.channel..",
+                        "org.rocksdb..")
                 .check(CLASSES);
     }
 

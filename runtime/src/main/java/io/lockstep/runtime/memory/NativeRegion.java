@@ -1,6 +1,6 @@
 package io.lockstep.runtime.memory;
 
-import io.lockstep.runtime.system.CLibrary;
+import io.lockstep.runtime.os.CLibrary;
 import java.lang.ref.Cleaner;
 
 /**
@@ -9,9 +9,8 @@ import java.lang.ref.Cleaner;
  * region is freed when it is closed or becomes unreachable.
  */
 public final class NativeRegion implements AutoCloseable {
-    private static final long HUGE_PAGE_BYTES = 2 << 20;
+
     private static final long MIN_ALIGNMENT = 64;
-    private static final int MADV_HUGEPAGE = 14;
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final long address;
@@ -19,15 +18,12 @@ public final class NativeRegion implements AutoCloseable {
     private final Cleaner.Cleanable release;
 
     public NativeRegion(long sizeBytes) {
-        long alignment = sizeBytes >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : MIN_ALIGNMENT;
+        long alignment = sizeBytes >= HugePages.PAGE_BYTES ? HugePages.PAGE_BYTES : MIN_ALIGNMENT;
         long start = CLibrary.callFunction("aligned_alloc", alignment, Math.ceilDiv(sizeBytes, alignment) * alignment);
         if (start == 0) {
             throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes of native memory");
         }
-        if (CLibrary.IS_LINUX && sizeBytes >= HUGE_PAGE_BYTES) {
-            // If the kernel rejects the advice, the region keeps ordinary pages.
-            CLibrary.callFunction("madvise", start, sizeBytes & -HUGE_PAGE_BYTES, MADV_HUGEPAGE);
-        }
+        HugePages.adviseRange(start, sizeBytes);
         this.address = start;
         this.sizeBytes = sizeBytes;
         release = CLEANER.register(this, () -> CLibrary.callFunction("free", start));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
+import io.lockstep.runtime.os.CachedFileReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

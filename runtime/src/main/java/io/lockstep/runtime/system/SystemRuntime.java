@@ -10,6 +10,12 @@ import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.system.peer.PeerNetwork;
+import io.lockstep.runtime.system.peer.PeerSettings;
+import io.lockstep.runtime.system.transport.ClientChannel;
+import io.lockstep.runtime.system.transport.ClientEncryption;
+import io.lockstep.runtime.system.transport.Sockets;
+import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -58,11 +64,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     }
 
     public InetSocketAddress listenForPeers(InetSocketAddress address) throws IOException {
-        if (!address.getAddress().isLoopbackAddress()) {
-            // Deriving the certificate takes long enough to cause elections if it ran on a loop.
-            network.settings().secret().tlsContexts();
-        }
-        return Sockets.listen(loops.getFirst(), address, channel -> PeerAcceptor.accept(network, channel));
+        return network.listen(address);
     }
 
     /** Spreads client connections over {@code lanes}, and calls {@code acceptor} on the loop of each connection. */

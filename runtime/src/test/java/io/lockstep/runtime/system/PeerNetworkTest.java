@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.runtime.system.peer.ClusterSecret;
+import io.lockstep.runtime.system.peer.PeerSettings;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,5 +1,6 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.memory;
 
+import io.lockstep.runtime.os.CLibrary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +16,6 @@ import org.slf4j.LoggerFactory;
 public final class HeapPages {
     private static final Logger LOG = LoggerFactory.getLogger(HeapPages.class);
     private static final Pattern HEAP_MAPPING = Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) .*/memfd:java_heap.*");
-    private static final int MADV_POPULATE_WRITE = 23;
-    private static final int MADV_COLLAPSE = 25;
-    private static final long HUGE_PAGE_BYTES = 2 << 20;
 
     private HeapPages() {}
 
@@ -30,20 +28,11 @@ public final class HeapPages {
             for (String line : Files.readAllLines(Path.of("/proc/self/maps"))) {
                 Matcher mapping = HEAP_MAPPING.matcher(line);
                 if (mapping.matches()) {
-                    populateRange(Long.parseLong(mapping.group(1), 16), Long.parseLong(mapping.group(2), 16));
+                    HugePages.populateRange(Long.parseLong(mapping.group(1), 16), Long.parseLong(mapping.group(2), 16));
                 }
             }
         } catch (IOException e) {
             LOG.debug("The heap keeps ordinary pages", e);
-        }
-    }
-
-    private static void populateRange(long startAddress, long endAddress) {
-        for (long address = startAddress; address < endAddress; address += HUGE_PAGE_BYTES) {
-            // Collapsing needs Linux 6.1 and a free huge page.
-            if ((int) CLibrary.callFunction("madvise", address, HUGE_PAGE_BYTES, MADV_COLLAPSE) != 0) {
-                CLibrary.callFunction("madvise", address, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE);
-            }
         }
     }
 }

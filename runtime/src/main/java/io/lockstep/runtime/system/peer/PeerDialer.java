@@ -1,7 +1,8 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.peer;
 
-import io.lockstep.runtime.system.PeerProtocol.Hello;
-import io.lockstep.runtime.system.PeerProtocol.Transcript;
+import io.lockstep.runtime.system.peer.PeerProtocol.Hello;
+import io.lockstep.runtime.system.peer.PeerProtocol.Transcript;
+import io.lockstep.runtime.system.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 

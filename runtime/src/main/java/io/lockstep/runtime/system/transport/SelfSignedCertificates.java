@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.transport;
 
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -14,12 +14,12 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Creates certificates that are valid at any time, so that a wrong clock cannot cut a node off. */
-final class SelfSignedCertificates {
+public final class SelfSignedCertificates {
     private static final X500Name NAME = new X500Name("CN=Lockstep cluster");
 
     private SelfSignedCertificates() {}
 
-    static X509Certificate createCertificate(
+    public static X509Certificate createCertificate(
             SubjectPublicKeyInfo publicKey, PrivateKey privateKey, String signatureAlgorithm)
             throws GeneralSecurityException {
         X509v3CertificateBuilder builder = new X509v3CertificateBuilder(

@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.peer;
 
 /**
  * How a node presents itself to its peers.

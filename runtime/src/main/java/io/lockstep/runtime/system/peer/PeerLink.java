@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -6,6 +6,8 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.system.transport.Sockets;
+import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;

@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.transport;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;

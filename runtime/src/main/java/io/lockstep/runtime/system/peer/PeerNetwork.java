@@ -1,15 +1,18 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.peer;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.system.transport.Sockets;
+import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -23,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes messages to local endpoints by reference, and to other nodes over TCP. */
-final class PeerNetwork extends AbstractNetwork {
+public final class PeerNetwork extends AbstractNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
 
     record Metrics(Counter sentFrames, Counter sentBytes, Counter droppedMessages) {}
@@ -38,7 +41,7 @@ final class PeerNetwork extends AbstractNetwork {
     private final AtomicLong nextEphemeralId = new AtomicLong(new SecureRandom().nextLong(1L << 32, 1L << 55));
     private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
 
-    PeerNetwork(PeerSettings settings, List<SystemEventLoop> loops, MeterRegistry registry) {
+    public PeerNetwork(PeerSettings settings, List<SystemEventLoop> loops, MeterRegistry registry) {
         super(settings.nodeId());
         this.settings = settings;
         this.loops = loops;
@@ -49,8 +52,17 @@ final class PeerNetwork extends AbstractNetwork {
         loops.forEach(_ -> links.add(new Long2ObjectOpenHashMap<>()));
     }
 
-    PeerSettings settings() {
+    public PeerSettings settings() {
         return settings;
+    }
+
+    /** Accepts connections from peers, and returns the bound address. */
+    public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+        if (!address.getAddress().isLoopbackAddress()) {
+            // Deriving the certificate takes long enough to cause elections if it ran on a loop.
+            settings.secret().tlsContexts();
+        }
+        return Sockets.listen(loops.getFirst(), address, channel -> PeerAcceptor.accept(this, channel));
     }
 
     Metrics metrics() {
@@ -58,7 +70,7 @@ final class PeerNetwork extends AbstractNetwork {
     }
 
     @Override
-    protected SystemEventLoop loop(int lane) {
+    public SystemEventLoop loop(int lane) {
         return loops.get(lane % loops.size());
     }
 

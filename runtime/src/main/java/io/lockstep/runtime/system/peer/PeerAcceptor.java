@@ -1,10 +1,12 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.peer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.runtime.Cancellable;
-import io.lockstep.runtime.system.PeerProtocol.Hello;
-import io.lockstep.runtime.system.PeerProtocol.Transcript;
+import io.lockstep.runtime.system.peer.PeerProtocol.Hello;
+import io.lockstep.runtime.system.peer.PeerProtocol.Transcript;
+import io.lockstep.runtime.system.transport.Sockets;
+import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -20,7 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** Creates TCP channels on epoll where it is available, and on NIO elsewhere. */
-final class Sockets {
+public final class Sockets {
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
 
@@ -30,12 +30,12 @@ final class Sockets {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    static Channel createChannel() {
+    public static Channel createChannel() {
         return configure(Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
     }
 
     /** Passes each accepted channel, not yet registered, to {@code acceptor}, and returns the bound address. */
-    static InetSocketAddress listen(SystemEventLoop loop, InetSocketAddress address, Consumer<Channel> acceptor)
+    public static InetSocketAddress listen(SystemEventLoop loop, InetSocketAddress address, Consumer<Channel> acceptor)
             throws IOException {
         Channel server = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
@@ -54,16 +54,16 @@ final class Sockets {
         return (InetSocketAddress) server.localAddress();
     }
 
-    static boolean isLoopback(Channel channel) {
+    public static boolean isLoopback(Channel channel) {
         return channel.remoteAddress() instanceof InetSocketAddress remote
                 && remote.getAddress().isLoopbackAddress();
     }
 
-    static void send(Channel channel, ByteBuf bytes) {
+    public static void send(Channel channel, ByteBuf bytes) {
         var _ = channel.writeAndFlush(bytes, channel.voidPromise());
     }
 
-    static void close(Channel channel) {
+    public static void close(Channel channel) {
         var _ = channel.close();
     }
 

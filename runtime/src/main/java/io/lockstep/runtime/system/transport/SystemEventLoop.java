@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -24,7 +24,7 @@ import java.util.random.RandomGenerator;
  * An event loop on its own thread. An iteration handles IO and timers, then queued tasks, then low-priority tasks, and
  * flushes after each kind of task.
  */
-final class SystemEventLoop implements EventLoop {
+public final class SystemEventLoop implements EventLoop {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** Lets a message pass through the roles of one loop without waiting for low-priority tasks at each. */
@@ -41,7 +41,7 @@ final class SystemEventLoop implements EventLoop {
     private final Queue<Runnable> afterEventTasks = new ArrayDeque<>();
     private final Queue<Runnable> socketFlushes = new ArrayDeque<>();
 
-    SystemEventLoop(
+    public SystemEventLoop(
             String name, Executor blockingExecutor, Executor backgroundExecutor, Consumer<Throwable> onFatalError) {
         this.thread = new Thread(this::run, name);
         this.io = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
@@ -50,19 +50,19 @@ final class SystemEventLoop implements EventLoop {
         this.onFatalError = onFatalError;
     }
 
-    void start() {
+    public void start() {
         thread.start();
     }
 
-    void stop() {
+    public void stop() {
         io.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     }
 
-    io.netty.channel.EventLoop io() {
+    public io.netty.channel.EventLoop io() {
         return io;
     }
 
-    boolean isCurrentThread() {
+    public boolean isCurrentThread() {
         return io.inEventLoop();
     }
 
@@ -106,7 +106,7 @@ final class SystemEventLoop implements EventLoop {
     }
 
     /** Runs {@code flush} last in this iteration, so that one socket write carries the output of every role. */
-    void scheduleSocketFlush(Runnable flush) {
+    public void scheduleSocketFlush(Runnable flush) {
         socketFlushes.add(flush);
     }
 
@@ -140,7 +140,7 @@ final class SystemEventLoop implements EventLoop {
         }));
     }
 
-    void runGuarded(Runnable task) {
+    public void runGuarded(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error e) {

@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.transport;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Adapts a client's socket to a {@link Connection}. */
-final class ClientChannel extends ChannelInboundHandlerAdapter implements Connection {
+public final class ClientChannel extends ChannelInboundHandlerAdapter implements Connection {
     private static final Logger LOG = LoggerFactory.getLogger(ClientChannel.class);
     private static final WriteBufferWaterMark OUTPUT_LIMITS = new WriteBufferWaterMark(64 << 10, 256 << 10);
     private static final long CLOSE_TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -33,7 +33,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Connec
     private final Function<Connection, ConnectionHandler> acceptor;
     private @Nullable ConnectionHandler handler;
 
-    ClientChannel(
+    public ClientChannel(
             Channel channel,
             int lane,
             EventLoop loop,

@@ -1,4 +1,4 @@
-package io.lockstep.runtime.system;
+package io.lockstep.runtime.system.peer;
 
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.codec.ByteReader;

@@ -1,0 +1,2 @@
+/** Operating system calls that the JDK does not expose. */
+package io.lockstep.runtime.os;
