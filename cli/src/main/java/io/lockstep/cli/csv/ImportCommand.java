@@ -157,7 +157,7 @@ public final class ImportCommand implements Callable<Integer> {
             throws IOException, SQLException, InterruptedException, ExecutionException {
         ImportJournal journal = new ImportJournal(
                 journalPath != null ? journalPath : Path.of(path + ".import-journal"),
-                computeIdentity(mapping.table()));
+                computeIdentity(mapping.table()), formatReadingOptions());
         ChunkLoader loader = new ChunkLoader(mapping, converter, journal, skipsExistingRows);
         try (Stream<CsvFile.Row> rows = file.readDataRows();
                 RowProgress progress = new RowProgress("Importing", rowCount)) {
@@ -175,6 +175,13 @@ public final class ImportCommand implements Callable<Integer> {
         System.out.println("Imported " + loader.getInsertedRowCount() + " rows into "
                 + mapping.table().name()
                 + (skippedRowCount == 0 ? "." : "; " + skippedRowCount + " rows existed already."));
+    }
+
+    private String formatReadingOptions() {
+        return "--encoding " + charset + " --time-zone " + timeZone
+                + (decimalMark == null ? "" : " --decimal-mark " + decimalMark)
+                + (dateOrder == null ? "" : " --date-order " + dateOrder)
+                + (hasNoHeader ? " --no-header" : "");
     }
 
     private String computeIdentity(Table table) throws IOException, SQLException {

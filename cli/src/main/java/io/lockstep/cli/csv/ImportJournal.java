@@ -10,18 +10,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * Records which chunks of an import have started and finished, so that another run can resume. The first line
- * identifies the import, and each later line is {@code started N}, {@code finished N} or, if the chunk
+ * Records which chunks of an import have started and finished, so that another run can resume. The first two
+ * lines identify the import and its options, and each later line is {@code started N}, {@code finished N} or, if the chunk
  * failed without writing a row, {@code aborted N}. Thread-safe.
  */
 final class ImportJournal {
     private static final String FORMAT = "lockstep-import 1 ";
+private static final String OPTIONS_PREFIX = "options ";
 
     private final Path path;
     private final Multiset<String> earlierLines = HashMultiset.create();
 
-    /** Opens the journal at {@code path}, which must be absent or belong to the import {@code identity}. */
-    ImportJournal(Path path, String identity) throws IOException {
+    /**
+     * Opens the journal at {@code path}, which must be absent or belong to the import {@code identity}.
+     *
+     * @param options those that determine the values of the rows and the boundaries of the chunks
+     */
+    ImportJournal(Path path, String identity, String options) throws IOException {
         this.path = path;
         if (Files.exists(path)) {
             earlierLines.addAll(Files.readAllLines(path));
@@ -29,8 +34,10 @@ final class ImportJournal {
                     earlierLines.contains(FORMAT + identity),
                     "%s records an unfinished import of other content or into another table; delete it to start again, with --skip-existing to keep the imported rows",
                     path);
-        } else {
-            appendLine(FORMAT + identity);
+for (String line : earlierLines) {
+checkArgument(!line.startsWith(OPTIONS_PREFIX) || line.equals(OPTIONS_PREFIX + options), "%s records an unfinished import; resume it with the same %s", path, line);
+}
+} else { appendLine(FORMAT + identity + "\n" + OPTIONS_PREFIX + options);
         }
     }
 
