@@ -157,7 +157,8 @@ public final class ImportCommand implements Callable<Integer> {
             throws IOException, SQLException, InterruptedException, ExecutionException {
         ImportJournal journal = new ImportJournal(
                 journalPath != null ? journalPath : Path.of(path + ".import-journal"),
-                computeIdentity(mapping.table()), formatReadingOptions());
+                computeIdentity(mapping.table()),
+                formatReadingOptions());
         ChunkLoader loader = new ChunkLoader(mapping, converter, journal, skipsExistingRows);
         try (Stream<CsvFile.Row> rows = file.readDataRows();
                 RowProgress progress = new RowProgress("Importing", rowCount)) {

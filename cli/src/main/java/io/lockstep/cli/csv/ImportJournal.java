@@ -16,7 +16,7 @@ import java.nio.file.StandardOpenOption;
  */
 final class ImportJournal {
     private static final String FORMAT = "lockstep-import 1 ";
-private static final String OPTIONS_PREFIX = "options ";
+    private static final String OPTIONS_PREFIX = "options ";
 
     private final Path path;
     private final Multiset<String> earlierLines = HashMultiset.create();
@@ -34,10 +34,15 @@ private static final String OPTIONS_PREFIX = "options ";
                     earlierLines.contains(FORMAT + identity),
                     "%s records an unfinished import of other content or into another table; delete it to start again, with --skip-existing to keep the imported rows",
                     path);
-for (String line : earlierLines) {
-checkArgument(!line.startsWith(OPTIONS_PREFIX) || line.equals(OPTIONS_PREFIX + options), "%s records an unfinished import; resume it with the same %s", path, line);
-}
-} else { appendLine(FORMAT + identity + "\n" + OPTIONS_PREFIX + options);
+            for (String line : earlierLines) {
+                checkArgument(
+                        !line.startsWith(OPTIONS_PREFIX) || line.equals(OPTIONS_PREFIX + options),
+                        "%s records an unfinished import; resume it with the same %s",
+                        path,
+                        line);
+            }
+        } else {
+            appendLine(FORMAT + identity + "\n" + OPTIONS_PREFIX + options);
         }
     }
 

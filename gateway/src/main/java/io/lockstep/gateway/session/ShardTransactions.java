@@ -18,7 +18,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ final class ShardTransactions {
     }
 
     private final Session session;
-    private final SequencedMap<ByteKey, Participant> participants = LinkedHashMap.newLinkedHashMap(1);
+    private final Map<ByteKey, Participant> participants = LinkedHashMap.newLinkedHashMap(1);
     private final IntSet usedTableIds = new IntArraySet(4);
     private int unsentCallCount;
     private long unsentBytes;
@@ -168,14 +168,24 @@ final class ShardTransactions {
                 .toArray();
     }
 
-    /** Undoes what followed {@code savepoint}, and unlocks the keys that it does not have. */
-    void rollBackTo(int[] savepoint) {
-        while (participants.size() > savepoint.length) {
-            participants.pollLastEntry().getValue().transaction.rollback();
-        }
-        int index = 0;
-        for (Participant participant : participants.values()) {
-            participant.transaction.rollbackTo(savepoint[index++]);
+    /**
+     * Undoes what followed {@code savepoint}.
+     *
+     * @param keepsLocks whether the keys that were locked after {@code savepoint} stay locked
+     */
+    void rollBackTo(int[] savepoint, boolean keepsLocks) {
+        Iterator<Participant> remaining = participants.values().iterator();
+        for (int index = 0; remaining.hasNext(); index++) {
+            Participant participant = remaining.next();
+            if (index < savepoint.length) {
+                participant.transaction.rollbackTo(savepoint[index]);
+            } else if (keepsLocks && participant.transaction.holdsLock()) {
+                participant.transaction.rollbackTo(0);
+                participant.isLocked = true;
+            } else {
+                participant.transaction.rollback();
+                remaining.remove();
+            }
             participant.unsentCalls.clear();
             participant.error = null;
         }

@@ -203,7 +203,7 @@ public final class Transaction {
     /** Never fails. */
     public CompletableFuture<Void> rollBack() {
         if (writes != null) {
-            writes.rollBackTo(NO_KEYS);
+            writes.rollBackTo(NO_KEYS, false);
         }
         if (hasCommittedSchema) {
             session.sendWarning(
@@ -249,7 +249,8 @@ public final class Transaction {
             schemaChanges.rollBackTo(savepoint.schemaChangeCount());
         }
         if (writes != null) {
-            writes.rollBackTo(savepoint.writes());
+            // The client may still use what it read after the savepoint, so a repeatable read keeps its lock.
+            writes.rollBackTo(savepoint.writes(), isolation.locksReads());
         }
         session.parameters().update(savepoint.parameters());
         isFailed = false;

@@ -41,6 +41,11 @@ public final class ShardTransaction {
         return statementCount;
     }
 
+    /** Returns whether a request has run under the lock, and the transaction has not ended since. */
+    public boolean holdsLock() {
+        return lockAcquired && !finished;
+    }
+
     /** Undoes all but the first {@code keptStatementCount} statements, as part of the next request. */
     public void rollbackTo(int keptStatementCount) {
         statementCount = Math.min(statementCount, keptStatementCount);

@@ -63,6 +63,24 @@ class TransactionIT extends TwoSessionFixture {
     }
 
     @Test
+    void rollbackToSavepointKeepsTheLockOfASerializableRead() throws Exception {
+        first.execute(
+                "BEGIN ISOLATION LEVEL SERIALIZABLE",
+                "SAVEPOINT s",
+                bind("SELECT balance FROM accounts WHERE id = @"),
+                bind("UPDATE accounts SET balance = 1 WHERE id = @"),
+                "ROLLBACK TO s");
+
+        second.execute("SET lock_timeout = 100");
+        second.assertFails("55P03", bind("UPDATE accounts SET balance = 2 WHERE id = @"));
+        first.assertFails("25000", bind("SELECT balance FROM accounts WHERE id = @ + 1"));
+        first.execute("ROLLBACK TO s", "COMMIT");
+
+        assertThat(second.query(bind("UPDATE accounts SET balance = balance + 1 WHERE id = @ RETURNING balance")))
+                .isEqualTo("101");
+    }
+
+    @Test
     void readOnlyTransactionHoldsACutThatCoversItsFirstKeyedRead() throws Exception {
         first.execute(bind("UPDATE accounts SET balance = 1 WHERE id = @"));
         second.execute("BEGIN READ ONLY");

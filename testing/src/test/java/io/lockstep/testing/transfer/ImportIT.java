@@ -53,7 +53,16 @@ class ImportIT {
         Path file = Files.writeString(directory.resolve("orders.csv"), "id,product,note\n" + rows);
         assertThat(runImport("orders", file).output()).contains("violates foreign key constraint", "resume");
         cluster.execute("INSERT INTO products VALUES (2, 1)");
-assertThat(Commands.runLockstep("import", "--encoding", "windows-1252", "--url", cluster.getUrl(0), "orders", file.toString()).output()).contains("resume it with the same options", "--encoding UTF-8");
+        assertThat(Commands.runLockstep(
+                                "import",
+                                "--encoding",
+                                "windows-1252",
+                                "--url",
+                                cluster.getUrl(0),
+                                "orders",
+                                file.toString())
+                        .output())
+                .contains("resume it with the same options", "--encoding UTF-8");
         assertThat(runImport("orders", file).requireSuccess()).contains("rows existed already");
         assertThat(LatestRows.queryRow(cluster, "SELECT count(*), sum(product) FROM orders"))
                 .isEqualTo("30000|30001");
