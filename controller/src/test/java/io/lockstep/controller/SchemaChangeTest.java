@@ -44,10 +44,10 @@ class SchemaChangeTest {
         for (ControllerCluster.Member member : cluster.members.values()) {
             ClusterMetadata metadata = member.view().metadata();
             int viewId = requireNonNull(metadata.catalog().findView("v")).id();
-            assertThat(metadata.findReadableDataflow(viewId, cutNumber)).isNotNull();
-            assertThat(metadata.findReadableDataflow(
-                            viewId, member.view().latestCut().number()))
-                    .isNotNull();
+            for (long readCut : List.of(cutNumber, member.view().latestCut().number())) {
+                assertThat(metadata.dataflows().values())
+                        .anyMatch(dataflow -> dataflow.indexId() == viewId && dataflow.isReadableAt(readCut));
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 package io.lockstep.simulation;
 
-import com.google.common.hash.Hashing;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -75,6 +75,6 @@ public final class BlockFileEditor {
     }
 
     private static int computeCrc(byte[] bytes) {
-        return Hashing.crc32c().hashBytes(bytes).asInt();
+        return Checksums.computeCrc32c(bytes, 0, bytes.length);
     }
 }

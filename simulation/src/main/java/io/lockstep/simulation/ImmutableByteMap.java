@@ -2,6 +2,7 @@ package io.lockstep.simulation;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateReader;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -49,20 +50,17 @@ final class ImmutableByteMap implements StateReader {
     ImmutableByteMap withEntry(byte[] key, byte[] value) {
         int priority = HashCommon.murmurHash3(Arrays.hashCode(key));
         TreeNode node = new TreeNode(key, value, priority, null, null);
-        return new ImmutableByteMap(merge(merge(keepBelow(root, key), node), keepFrom(root, getSuccessor(key))));
+        return new ImmutableByteMap(
+                merge(merge(keepBelow(root, key), node), keepFrom(root, KeyCodec.getSuccessor(key))));
     }
 
     ImmutableByteMap withoutKey(byte[] key) {
-        return withoutRange(key, getSuccessor(key));
+        return withoutRange(key, KeyCodec.getSuccessor(key));
     }
 
     ImmutableByteMap withoutRange(byte[] from, byte[] to) {
         checkArgument(Arrays.compareUnsigned(from, to) <= 0, "the range ends before it starts");
         return new ImmutableByteMap(merge(keepBelow(root, from), keepFrom(root, to)));
-    }
-
-    private static byte[] getSuccessor(byte[] key) {
-        return Arrays.copyOf(key, key.length + 1);
     }
 
     private static boolean visitRange(

@@ -26,6 +26,7 @@ public final class SimulatedDisk implements Disk {
     private boolean failNextSync;
     private boolean interruptAtSync;
     private long syncCount;
+    private long writtenBytes;
 
     /** The failure of a full disk or of an injected fsync error. */
     public static final class InjectedIoException extends IOException {
@@ -77,6 +78,11 @@ public final class SimulatedDisk implements Disk {
 
     public long usedBytes() {
         return files.values().stream().mapToLong(FileContent::size).sum();
+    }
+
+    /** Returns the total size of all writes so far, including those to deleted files. */
+    public long writtenBytes() {
+        return writtenBytes;
     }
 
     public long syncCount() {
@@ -186,6 +192,7 @@ public final class SimulatedDisk implements Disk {
             if (position + source.remaining() > size()) {
                 checkSpace();
             }
+            writtenBytes += source.remaining();
             content.write(Math.toIntExact(position), source);
         }
 

@@ -175,6 +175,11 @@ public final class KeyCodec {
         }
     }
 
+    /** Returns the smallest key above {@code key}. */
+    public static byte[] getSuccessor(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
+    }
+
     /** Returns the smallest key above all keys that start with {@code prefix}, which has a byte other than 0xFF. */
     public static byte[] prefixEnd(byte[] prefix) {
         if (prefix.length == 0) {

@@ -117,9 +117,9 @@ final class SimulatedViews {
     }
 
     void updateDataflow(UnaryOperator<Dataflow> change) {
-        cluster.publishMetadata(cluster.metadata()
-                .withDataflow(change.apply(
-                        requireNonNull(cluster.metadata().dataflows().get(ViewModel.DATAFLOW_ID)))));
+        ClusterMetadata metadata = cluster.metadata();
+        Dataflow dataflow = requireNonNull(metadata.dataflows().get(ViewModel.DATAFLOW_ID));
+        cluster.publishMetadata(createMetadata(metadata.version() + 1, metadata.nodes(), change.apply(dataflow)));
     }
 
     /** Runs {@code operation} on the client's event loop, and simulates until it passes a result to its callback. */
@@ -225,21 +225,27 @@ final class SimulatedViews {
                 createCut(ViewModel.START_CUT),
                 1,
                 1);
-        return new ClusterMetadata(
-                        1,
-                        1,
-                        ClusterSettings.DEFAULT,
-                        Catalog.EMPTY,
-                        nodes,
-                        new GroupPlacement(-1, List.of(), List.of(), List.of(), 0, -1, 0),
-                        List.of(),
-                        Map.of(),
-                        createCut(0))
-                .withDataflow(new Dataflow(
+        return createMetadata(
+                1,
+                nodes,
+                new Dataflow(
                         definition,
                         List.of(List.of(PROJECTOR_NODE_ID)),
                         List.of(VIEW_NODE_IDS),
                         ViewModel.START_CUT,
                         Dataflow.NEVER));
+    }
+
+    private static ClusterMetadata createMetadata(long version, Map<Integer, ClusterNode> nodes, Dataflow dataflow) {
+        return new ClusterMetadata(
+                1,
+                version,
+                ClusterSettings.DEFAULT,
+                Catalog.EMPTY,
+                nodes,
+                new GroupPlacement(-1, List.of(), List.of(), List.of(), 0, -1, 0),
+                List.of(),
+                Map.of(dataflow.id(), dataflow),
+                createCut(0));
     }
 }

@@ -8,12 +8,11 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.protocol.view.ViewClient;
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.expression.RowCountClause;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.AccessPath;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class IndexAccess {
     /** Stands for the present in {@link #choose}: exactly the active dataflows are readable at this cut. */
     static final long CURRENT_CUT = Dataflow.NEVER - 1;
-
-    private static final Object[] NO_ROW = {};
 
     private final Dataflow dataflow;
     private final ScanQuery query;
@@ -147,26 +144,10 @@ final class IndexAccess {
     }
 
     long evaluateLimit(EvaluationContext context) {
-        return evaluateRowCount(
-                limit, context, ReadRequest.NO_LIMIT, SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT");
+        return RowCountClause.LIMIT.evaluate(limit, context);
     }
 
     long evaluateOffset(EvaluationContext context) {
-        return evaluateRowCount(offset, context, 0, SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET");
-    }
-
-    private static long evaluateRowCount(
-            @Nullable Evaluator evaluator,
-            EvaluationContext context,
-            long defaultValue,
-            String sqlState,
-            String clause) {
-        if (evaluator == null || !(evaluator.evaluate(NO_ROW, context) instanceof Long rowCount)) {
-            return defaultValue;
-        }
-        if (rowCount < 0) {
-            throw new SqlException(sqlState, clause + " must not be negative");
-        }
-        return rowCount;
+        return RowCountClause.OFFSET.evaluate(offset, context);
     }
 }

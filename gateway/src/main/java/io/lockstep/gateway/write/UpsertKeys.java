@@ -1,6 +1,5 @@
 package io.lockstep.gateway.write;
 
-import com.google.common.hash.Hashing;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -55,10 +54,7 @@ final class UpsertKeys {
     /** Records the key of the row in {@code context}'s parameters, and fails if an earlier row had it. */
     void addKey(StatementContext context) {
         Object[] key = Evaluator.evaluateAll(keyColumns, NO_ROW, context);
-        if (!Arrays.asList(key).contains(null)
-                && !keyHashes.add(Hashing.farmHashFingerprint64()
-                        .hashBytes(KeyCodec.encode(key))
-                        .asLong())) {
+        if (!Arrays.asList(key).contains(null) && !keyHashes.add(KeyCodec.hash(KeyCodec.encode(key)))) {
             throw new SqlException(WritePlan.OnConflict.DUPLICATE_ROW);
         }
         if (keyHashes.size() > MAX_ROW_COUNT) {

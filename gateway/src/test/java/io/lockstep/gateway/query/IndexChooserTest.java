@@ -34,12 +34,12 @@ class IndexChooserTest {
         Plan plan = new Plan.Sort(VIEW_SCAN, List.of(SortKey.ascending(1)));
         var cache = new ScanCache(plan);
         ScanQuery query = requireNonNull(cache.matchScan(plan));
-        var cluster = new MutableClusterView(createMetadata().withDataflow(createIndex(1, 0)), CUT);
+        var cluster = new MutableClusterView(createMetadata(1, Map.of(1L, createIndex(1, 0))), CUT);
         var chooser = new IndexChooser(cluster, cache, IndexAccess.CURRENT_CUT);
         IndexAccess unordered = requireNonNull(chooser.chooseIndex(query));
         assertThat(unordered.computesOutputs()).isFalse();
 
-        cluster.publishMetadata(cluster.metadata().withDataflow(createIndex(2, 1)));
+        cluster.publishMetadata(createMetadata(2, Map.of(1L, createIndex(1, 0), 2L, createIndex(2, 1))));
 
         assertThat(chooser.chooseIndex(query)).isSameAs(unordered);
         var nextChooser = new IndexChooser(cluster, cache, IndexAccess.CURRENT_CUT);
@@ -53,10 +53,10 @@ class IndexChooserTest {
         return new Dataflow(definition, List.of(List.of(0)), List.of(List.of(0)), 0, Dataflow.NEVER);
     }
 
-    private static ClusterMetadata createMetadata() {
+    private static ClusterMetadata createMetadata(long version, Map<Long, Dataflow> dataflows) {
         var controller =
                 new GroupPlacement(GroupPlacement.CONTROLLER_GROUP_ID, List.of(), List.of(), List.of(), 0, -1, 0);
         return new ClusterMetadata(
-                1, 1, ClusterSettings.DEFAULT, Catalog.EMPTY, Map.of(), controller, List.of(), Map.of(), CUT);
+                1, version, ClusterSettings.DEFAULT, Catalog.EMPTY, Map.of(), controller, List.of(), dataflows, CUT);
     }
 }

@@ -6,8 +6,8 @@ import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.TopKOperator;
 import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.expression.RowCountClause;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
@@ -18,7 +18,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Translates a logical plan to incremental operators. A {@code clustering} lists output columns by which a join should
@@ -174,8 +173,8 @@ final class PlanCompiler {
     }
 
     private Fragment compileLimit(Plan.Limit limit) {
-        long offset = evaluateRowCount(limit.offset(), 0);
-        long end = LongMath.saturatedAdd(offset, evaluateRowCount(limit.count(), Long.MAX_VALUE));
+        long offset = RowCountClause.OFFSET.evaluate(limit.offset(), EvaluationContext.EMPTY);
+        long end = LongMath.saturatedAdd(offset, RowCountClause.LIMIT.evaluate(limit.count(), EvaluationContext.EMPTY));
         return builder.selectTopK(
                 compile(limit.input()), new TopKOperator.Window(new int[0], findOrder(limit.input()), offset, end));
     }
@@ -187,13 +186,6 @@ final class PlanCompiler {
             case Plan.Limit limit -> findOrder(limit.input());
             default -> List.of();
         };
-    }
-
-    private static long evaluateRowCount(@Nullable Expression expression, long defaultCount) {
-        Object value = expression == null
-                ? null
-                : ExpressionCompiler.compile(expression).evaluate(new Object[0], EvaluationContext.EMPTY);
-        return value instanceof Long count ? count : defaultCount;
     }
 
     private static List<Expression> nullUnused(List<Expression> expressions, BitSet used) {

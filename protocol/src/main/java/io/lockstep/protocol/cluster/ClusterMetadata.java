@@ -9,8 +9,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the controller's state that every node follows. Immutable; the maps iterate in key order.
@@ -32,14 +30,6 @@ public record ClusterMetadata(
     private static final long SMALL_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
     private static final long LARGE_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
     private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250);
-
-    /** Adds or replaces {@code dataflow}. */
-    public ClusterMetadata withDataflow(Dataflow dataflow) {
-        Map<Long, Dataflow> updated = new TreeMap<>(dataflows);
-        updated.put(dataflow.id(), dataflow);
-        return new ClusterMetadata(
-                clusterId, version + 1, settings, catalog, nodes, controller, shards, updated, retainedCut);
-    }
 
     /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */
     public long getDefaultCutIntervalNanos() {
@@ -106,15 +96,5 @@ public record ClusterMetadata(
             }
         }
         return roles;
-    }
-
-    /** Returns the dataflow that serves {@code indexId} at {@code cutNumber}, if it still exists. Takes linear time. */
-    public @Nullable Dataflow findReadableDataflow(int indexId, long cutNumber) {
-        for (Dataflow dataflow : dataflows.values()) {
-            if (dataflow.indexId() == indexId && dataflow.isReadableAt(cutNumber)) {
-                return dataflow;
-            }
-        }
-        return null;
     }
 }

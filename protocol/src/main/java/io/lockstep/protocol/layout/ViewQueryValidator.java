@@ -1,17 +1,15 @@
 package io.lockstep.protocol.layout;
 
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.expression.RowCountClause;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
-import org.jspecify.annotations.Nullable;
 
 /** Refuses view queries whose result is not a function of the tables alone, or that have no incremental form. */
 public final class ViewQueryValidator {
@@ -32,8 +30,8 @@ public final class ViewQueryValidator {
             case Plan.Window _ -> throw refuse("a window function or DISTINCT ON");
             case Plan.Aggregate aggregate -> aggregate.aggregates().forEach(ViewQueryValidator::validateAggregate);
             case Plan.Limit limit -> {
-                validateRowCount(limit.count(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
-                validateRowCount(limit.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+                RowCountClause.LIMIT.evaluate(limit.count(), EvaluationContext.EMPTY);
+                RowCountClause.OFFSET.evaluate(limit.offset(), EvaluationContext.EMPTY);
             }
             default -> {}
         }
@@ -71,15 +69,6 @@ public final class ViewQueryValidator {
                 }
             }
             default -> throw refuse("aggregate " + call.function().getSqlName());
-        }
-    }
-
-    private static void validateRowCount(@Nullable Expression count, String clause, String sqlState) {
-        if (count != null
-                && ExpressionCompiler.compile(count).evaluate(new Object[0], EvaluationContext.EMPTY)
-                        instanceof Long value
-                && value < 0) {
-            throw new SqlException(sqlState, clause + " must not be negative");
         }
     }
 

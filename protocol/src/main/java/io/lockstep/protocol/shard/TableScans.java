@@ -7,8 +7,8 @@ import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.executor.ColumnDecoder;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.expression.RowCountClause;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.Plan;
@@ -56,8 +56,9 @@ public record TableScans(
         if (path.hasWholeKeys() || Expressions.isVolatile(path.residual())) {
             return new TableRowSource(this, table, path, null, decoder::decodeRow);
         }
-        long rowLimit =
-                LongMath.saturatedAdd(evaluateCount(query.limit(), Long.MAX_VALUE), evaluateCount(query.offset(), 0));
+        long rowLimit = LongMath.saturatedAdd(
+                evaluateUpperBound(RowCountClause.LIMIT, query.limit()),
+                evaluateUpperBound(RowCountClause.OFFSET, query.offset()));
         ScanFragment.Reduction reduction = path.needsSort() && rowLimit <= MAX_TOP_ROWS
                 ? new ScanFragment.TopRows(query.order(), rowLimit)
                 : new ScanFragment.FirstRows(columns, path.needsSort() ? Long.MAX_VALUE : rowLimit);
@@ -84,12 +85,7 @@ public record TableScans(
         return columns.stream().boxed().toList();
     }
 
-    private long evaluateCount(@Nullable Expression count, long defaultValue) {
-        if (count != null && Expressions.isVolatile(count)) {
-            return Long.MAX_VALUE;
-        }
-        return count != null && ExpressionCompiler.compile(count).evaluate(new Object[0], context) instanceof Long value
-                ? value
-                : defaultValue;
+    private long evaluateUpperBound(RowCountClause clause, @Nullable Expression count) {
+        return count != null && Expressions.isVolatile(count) ? Long.MAX_VALUE : clause.evaluate(count, context);
     }
 }

@@ -3,10 +3,9 @@ package io.lockstep.shard.execution;
 import com.google.common.math.LongMath;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.RowCountClause;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a SELECT of one table under one shard key value. */
 final class QueryRunner implements CompiledPlan.Runner {
-    private static final Object[] NO_ROW = {};
-
     private final RowFinder finder;
     private final List<SortKey> order;
     private final @Nullable Evaluator limit;
@@ -39,11 +36,8 @@ final class QueryRunner implements CompiledPlan.Runner {
     public void run(Operation.Call call, StatementContext context) {
         context.setParameters(call.parameters());
         context.setShardKey(context.execution().shardKeys().getFirst());
-        long maxRowCount =
-                evaluateCount(limit, Long.MAX_VALUE, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, context);
-        long[] rowNumber = {
-            -evaluateCount(offset, 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, context)
-        };
+        long maxRowCount = RowCountClause.LIMIT.evaluate(limit, context);
+        long[] rowNumber = {-RowCountClause.OFFSET.evaluate(offset, context)};
         if (maxRowCount == 0) {
             return;
         }
@@ -85,19 +79,5 @@ final class QueryRunner implements CompiledPlan.Runner {
                 key -> KeyCodec.writeValue(sortKey, row.values()[key.column()], key.descending(), key.nullsFirst()));
         sortKey.writeBytes(row.key().bytes());
         return sortKey.toByteArray();
-    }
-
-    private static long evaluateCount(
-            @Nullable Evaluator expression,
-            long defaultCount,
-            String clause,
-            String sqlState,
-            StatementContext context) {
-        long count =
-                expression != null && expression.evaluate(NO_ROW, context) instanceof Long value ? value : defaultCount;
-        if (count < 0) {
-            throw new SqlException(sqlState, clause + " must not be negative");
-        }
-        return count;
     }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * deleted while their foreign key exists, so a positive answer is cached for one revision of the referencing table.
  */
 final class ReferenceChecker {
-    private static final int CACHE_ENTRY_BYTES = 144;
+    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
 
     /** Receives null, or the error of the statement {@code statementIndex}. */
     interface Callback {
@@ -41,21 +41,26 @@ final class ReferenceChecker {
         CacheKey(RemoteReference reference) {
             this(reference.child().id(), reference.child().revision(), reference.storageKey());
         }
+
+        int estimateBytes() {
+            return CACHE_ENTRY_OVERHEAD_BYTES + parentKey.bytes().length;
+        }
     }
 
     private final EventLoop loop;
     private final ClusterView cluster;
     private final ShardClient client;
-    private final long maxCachedKeyCount;
+    private final long maxCacheBytes;
     private final ObjectLinkedOpenHashSet<CacheKey> coveredKeys = new ObjectLinkedOpenHashSet<>();
     private final List<Check> checksAwaitingCut = new ArrayList<>();
     private @Nullable Cancellable cutListener;
+    private long cacheBytes;
 
     ReferenceChecker(EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes) {
         this.loop = loop;
         this.cluster = cluster;
         this.client = client;
-        this.maxCachedKeyCount = maxCacheBytes / CACHE_ENTRY_BYTES;
+        this.maxCacheBytes = maxCacheBytes;
     }
 
     /** Calls {@code callback} once, within this call if every row is cached. */
@@ -70,6 +75,15 @@ final class ReferenceChecker {
             callback.onChecked(0, null);
         } else {
             new Check(unknown, catalogVersion, callback).start(timeoutMillis);
+        }
+    }
+
+    private void addCoveredKey(CacheKey key) {
+        if (coveredKeys.add(key)) {
+            cacheBytes += key.estimateBytes();
+        }
+        while (cacheBytes > maxCacheBytes) {
+            cacheBytes -= coveredKeys.removeFirst().estimateBytes();
         }
     }
 
@@ -142,10 +156,7 @@ final class ReferenceChecker {
             Cut cut = cluster.latestCut();
             requiredIndexByShard.entrySet().removeIf(required -> cut.covers(required.getKey(), required.getValue()));
             if (requiredIndexByShard.isEmpty()) {
-                references.forEach(reference -> coveredKeys.add(new CacheKey(reference)));
-                while (coveredKeys.size() > maxCachedKeyCount) {
-                    coveredKeys.removeFirst();
-                }
+                references.forEach(reference -> addCoveredKey(new CacheKey(reference)));
                 finish(references.getFirst(), null);
             } else if (!finished) {
                 checksAwaitingCut.add(this);

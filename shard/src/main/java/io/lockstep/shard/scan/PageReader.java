@@ -9,6 +9,7 @@ import io.lockstep.shard.state.OverlayScan;
 import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.FragmentExecution;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StorageException;
 import java.util.Arrays;
@@ -83,8 +84,8 @@ final class PageReader implements StateSnapshot.ValueVisitor {
                 || Arrays.compareUnsigned(imageKey, to) >= 0) {
             scanSnapshot(from, to);
         } else if (isBackward) {
-            scanSnapshot(getSuccessor(imageKey), to);
-            mergeImages(from, getSuccessor(imageKey));
+            scanSnapshot(KeyCodec.getSuccessor(imageKey), to);
+            mergeImages(from, KeyCodec.getSuccessor(imageKey));
         } else {
             scanSnapshot(from, imageKey);
             mergeImages(imageKey, to);
@@ -132,10 +133,6 @@ final class PageReader implements StateSnapshot.ValueVisitor {
             return null;
         }
         byte[] primaryKey = Arrays.copyOfRange(unreadKey, StorageKeys.TABLE_PREFIX_BYTES, unreadKey.length);
-        return isBackward ? getSuccessor(primaryKey) : primaryKey;
-    }
-
-    private static byte[] getSuccessor(byte[] key) {
-        return Arrays.copyOf(key, key.length + 1);
+        return isBackward ? KeyCodec.getSuccessor(primaryKey) : primaryKey;
     }
 }

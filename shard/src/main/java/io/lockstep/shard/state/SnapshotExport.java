@@ -4,8 +4,8 @@ import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.SnapshotReader;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Streams all keys of one shard. A chunk is a sequence of length-prefixed keys and values. */
@@ -65,7 +65,7 @@ public final class SnapshotExport implements SnapshotReader {
             if (chunk.size() < CHUNK_BYTES) {
                 return true;
             }
-            nextKey = Arrays.copyOf(key, key.length + 1);
+            nextKey = KeyCodec.getSuccessor(key);
             return false;
         });
         return chunk.toByteArray();

@@ -1,8 +1,7 @@
 package io.lockstep.sql.executor;
 
 import com.google.common.math.LongMath;
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
+import io.lockstep.sql.expression.RowCountClause;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +42,8 @@ final class LimitOperator implements Operator {
 
     private Operator openInput() {
         Object[] values = countAndOffset.get();
-        remainingCount = values[0] instanceof Long count ? count : Long.MAX_VALUE;
-        remainingOffset = values[1] instanceof Long offset ? offset : 0;
-        if (remainingCount < 0) {
-            throw new SqlException(SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative");
-        }
-        if (remainingOffset < 0) {
-            throw new SqlException(SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative");
-        }
+        remainingCount = RowCountClause.LIMIT.toRowCount(values[0]);
+        remainingOffset = RowCountClause.OFFSET.toRowCount(values[1]);
         return inputFactory.apply(LongMath.saturatedAdd(remainingCount, remainingOffset));
     }
 

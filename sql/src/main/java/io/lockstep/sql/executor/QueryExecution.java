@@ -58,10 +58,6 @@ public final class QueryExecution implements RowSource {
         task.spillFile().close();
     }
 
-    public long getSpilledBytes() {
-        return task.spillFile().sizeBytes();
-    }
-
     private void scheduleSlice() {
         if (request != null && !isScheduled) {
             isScheduled = true;

@@ -35,10 +35,6 @@ final class SpillFile {
         this.resources = resources;
     }
 
-    long sizeBytes() {
-        return sizeBytes;
-    }
-
     boolean isCongested() {
         return pendingWriteCount >= MAX_PENDING_WRITES;
     }

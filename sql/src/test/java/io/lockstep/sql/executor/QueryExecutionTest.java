@@ -178,6 +178,7 @@ class QueryExecutionTest {
 
     /** Returns the formatted rows, after checking that the execution released its memory and sources. */
     private List<String> executePlan(Plan plan, long memoryBytes) {
+        long initialWrittenBytes = simulation.node(0).disk().writtenBytes();
         MemoryPool memory = new MemoryPool(memoryBytes);
         QueryExecution execution = new QueryExecution(
                 plan,
@@ -197,7 +198,7 @@ class QueryExecutionTest {
                             responses::add));
             simulation.runUntil(() -> !responses.isEmpty(), Duration.ofMinutes(10));
         } while (responses.getFirst() instanceof RowPage last && !last.isLast());
-        spilledBytes = execution.getSpilledBytes();
+        spilledBytes = simulation.node(0).disk().writtenBytes() - initialWrittenBytes;
         assertThat(memory.getReservedBytes()).isZero();
         assertThat(openSources).isEmpty();
         if (responses.getFirst() instanceof SqlError error) {

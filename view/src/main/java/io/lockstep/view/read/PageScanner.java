@@ -161,8 +161,7 @@ final class PageScanner {
 
     private ReadRequest continueAt(
             IndexTables tables, ReadRequest request, long cut, byte[] entryKey, boolean isInclusive) {
-        // Appending a zero byte gives the smallest key above the entry.
-        byte[] boundary = isInclusive == request.isReverse() ? Arrays.copyOf(entryKey, entryKey.length + 1) : entryKey;
+        byte[] boundary = isInclusive == request.isReverse() ? KeyCodec.getSuccessor(entryKey) : entryKey;
         checkErrorsUpTo(tables, request, cut, boundary);
         byte[] from = request.isReverse() ? request.from() : boundary;
         byte[] to = request.isReverse() ? boundary : request.to();
