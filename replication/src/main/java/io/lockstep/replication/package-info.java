@@ -1,2 +1,2 @@
-/** Consensus, the shared write-ahead log and the restart rule. */
+/** The interfaces through which a role replicates a state machine, and the values that they exchange. */
 package io.lockstep.replication;

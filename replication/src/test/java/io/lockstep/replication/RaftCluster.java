@@ -2,6 +2,7 @@ package io.lockstep.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;

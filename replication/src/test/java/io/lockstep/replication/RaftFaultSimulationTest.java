@@ -2,6 +2,7 @@ package io.lockstep.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.replication.host.RaftBatch;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
 import io.lockstep.simulation.SeedRunner;
 import java.util.List;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.replication.host.RoundIntervals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -67,7 +67,8 @@ public final class NodeProcess {
                     new SecureRandom());
             runtime.start();
             runtime.listenForPeers(config.listen().peer());
-            HttpService.start(config, node, metrics);
+            HttpService.start(
+                    config.listen().http(), config.listen().sql(), config.clientTls(), node::isCaughtUp, metrics);
             LOG.info("Node {} is joining the cluster through {}", runtime.nodeId(), config.seeds());
             runtime.listenForClients(
                     config.listen().sql(),

@@ -109,7 +109,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
 
     private static Report runTraffic(DatabaseUrl url, Scale scale, int warmupSeconds) throws Exception {
-        // Gentle, because the nodes and the client share the machine with whatever else runs on it.
+        // The rate is low, because the nodes and the client share the machine with whatever else runs on it.
         long rate = Math.min(
                 scale.customerCount(),
                 (long) OPERATIONS_PER_SECOND_AND_CORE * Runtime.getRuntime().availableProcessors());

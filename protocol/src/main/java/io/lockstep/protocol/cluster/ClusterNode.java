@@ -7,7 +7,7 @@ package io.lockstep.protocol.cluster;
  * @param draining whether an operator has asked to move all replicas off the node
  */
 public record ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
-    /** The failure detector's verdict. It is a routing hint on which safety never depends. */
+    /** The failure detector's result. It is a routing hint on which safety never depends. */
     public enum Liveness {
         /** Sends heartbeats, and all its replicas have caught up. */
         UP,

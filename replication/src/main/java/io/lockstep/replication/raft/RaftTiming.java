@@ -2,7 +2,7 @@ package io.lockstep.replication.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** Timeouts in ticks. A stalled event loop produces no ticks, so it does not blame its peers for the stall. */
+/** Timeouts in ticks. A stalled event loop produces no ticks, so its own stall causes no timeout. */
 public final class RaftTiming {
     /** Also the heartbeat interval. */
     public static final long TICK_NANOS = MILLISECONDS.toNanos(100);

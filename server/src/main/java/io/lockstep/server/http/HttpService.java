@@ -9,15 +9,16 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import io.lockstep.server.Node;
-import io.lockstep.server.ProcessConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.webjars.WebJarVersionLocator;
 
 /** The HTTP endpoints of a node. They run on their own threads, so they answer even when a loop is busy. */
@@ -34,17 +35,23 @@ public final class HttpService {
 
     private HttpService() {}
 
-    public static void start(ProcessConfig config, Node node, PrometheusMeterRegistry metrics) throws IOException {
-        HttpServer server = createServer(config);
+    public static void start(
+            InetSocketAddress httpAddress,
+            InetSocketAddress sqlAddress,
+            @Nullable SslContext tls,
+            BooleanSupplier readiness,
+            PrometheusMeterRegistry metrics)
+            throws IOException {
+        HttpServer server = createServer(httpAddress, tls);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext(
                 "/metrics", exchange -> respond(exchange, 200, "text/plain; version=0.0.4", metrics.scrape()));
         server.createContext("/health/live", exchange -> respond(exchange, 200, "text/plain", "live\n"));
         server.createContext("/health/ready", exchange -> {
-            boolean isReady = node.isCaughtUp();
+            boolean isReady = readiness.getAsBoolean();
             respond(exchange, isReady ? 200 : 503, "text/plain", isReady ? "up\n" : "recovering\n");
         });
-        HttpHandler status = new ConsoleStatusHandler(config.listen().sql(), metrics);
+        HttpHandler status = new ConsoleStatusHandler(sqlAddress, metrics);
         server.createContext("/", exchange -> serveConsole(exchange, status));
         server.start();
     }
@@ -78,14 +85,13 @@ public final class HttpService {
         }
     }
 
-    private static HttpServer createServer(ProcessConfig config) throws IOException {
-        InetSocketAddress address = config.listen().http();
+    private static HttpServer createServer(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
         try {
-            if (config.clientTls() == null) {
+            if (tls == null) {
                 return HttpServer.create(address, 0);
             }
             HttpsServer server = HttpsServer.create(address, 0);
-            server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) config.clientTls()).context()));
+            server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) tls).context()));
             return server;
         } catch (BindException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);

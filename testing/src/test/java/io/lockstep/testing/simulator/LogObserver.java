@@ -1,7 +1,7 @@
 package io.lockstep.testing.simulator;
 
 import io.lockstep.replication.LogEntry;
-import io.lockstep.replication.RaftBatch;
+import io.lockstep.replication.host.RaftBatch;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.controller.feed.FeedMessage.GroupReport;
 import io.lockstep.protocol.cluster.ClusterSettings;
-import io.lockstep.replication.RaftBatch;
+import io.lockstep.replication.host.RaftBatch;
 import io.lockstep.runtime.Message;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.KeyCodec;

@@ -53,7 +53,6 @@ public final class BlockTable {
     private boolean isCheckpointRunning;
     private boolean isWriterOffLoop;
     private double pendingClockSteps;
-    private long residentBytes;
     private long dirtyBytes;
     private long replacedCapturedBytes;
 
@@ -107,10 +106,6 @@ public final class BlockTable {
 
     public int getIdLimit() {
         return idLimit;
-    }
-
-    public long getResidentBytes() {
-        return residentBytes;
     }
 
     public long getReplacedCapturedBytes() {
@@ -190,7 +185,6 @@ public final class BlockTable {
             retire(id, previous);
         }
         dirtyIds.set(id);
-        residentBytes += length;
         dirtyBytes += length;
     }
 
@@ -211,7 +205,6 @@ public final class BlockTable {
     void install(int id, long diskId, byte[] block) {
         if (id < idLimit && peekSlot(id) == -diskId) {
             setSlot(id, arena.allocate(pool, block, 0, block.length));
-            residentBytes += block.length;
         }
     }
 
@@ -306,7 +299,6 @@ public final class BlockTable {
 
     private void retire(int id, long handle) {
         int length = Arena.getLength(handle);
-        residentBytes -= length;
         if (dirtyIds.get(id)) {
             dirtyBytes -= length;
         }

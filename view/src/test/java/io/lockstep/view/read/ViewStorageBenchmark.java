@@ -70,13 +70,14 @@ final class ViewStorageBenchmark {
             }
         }
         for (BenchmarkIndex index : List.of(views.history, views.dashboard)) {
+            // Without checkpoints, every block is dirty.
             IndexTables tables = index.replica.tables;
             System.out.printf(
                     "%s, per order: load %.2f us, spine %.1f bytes, with lookups %.1f bytes, %.3f blocks%n",
                     index.name,
                     requireNonNull(roundMicros.get("write: " + index.name)) / orderCount,
-                    tables.getSpine().getBlocks().getResidentBytes() / orderCount,
-                    tables.sumOverBlockTables(BlockTable::getResidentBytes) / orderCount,
+                    tables.getSpine().getBlocks().getDirtyBytes() / orderCount,
+                    tables.sumOverBlockTables(BlockTable::getDirtyBytes) / orderCount,
                     tables.sumOverBlockTables(BlockTable::getIdLimit) / orderCount);
         }
         printMemory();

@@ -1,5 +1,6 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
+import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup.ReadIndexCallback;
 import io.lockstep.replication.raft.Leader;
 import java.util.ArrayDeque;

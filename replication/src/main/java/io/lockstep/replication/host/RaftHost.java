@@ -1,7 +1,12 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.ReplicationHost;
+import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
 import io.lockstep.replication.raft.RaftTiming;

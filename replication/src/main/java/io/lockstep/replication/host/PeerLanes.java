@@ -1,4 +1,4 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 /** Locates the {@link RaftHost} that runs a group on another node. A wrong answer only loses messages. */
 @FunctionalInterface

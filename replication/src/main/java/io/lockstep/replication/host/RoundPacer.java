@@ -1,4 +1,4 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import io.lockstep.runtime.Address;
 import java.util.HashSet;

@@ -1,5 +1,8 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
+import io.lockstep.replication.Membership;
+import io.lockstep.replication.SnapshotReader;
+import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
 import io.lockstep.replication.raft.ReplicaState;

@@ -1,8 +1,11 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.SnapshotWriter;
+import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.replication.raft.RaftMessage.SnapshotRequest;
 import io.lockstep.replication.raft.RaftReplica;

@@ -1,4 +1,4 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,8 +8,8 @@ import io.lockstep.replication.raft.RaftTiming;
  * Chooses the interval between replication rounds. An fsync and a message cost the same however few entries they carry,
  * so it grows with the entry rate and with the utilization of the event loop. A lightly loaded node never waits.
  */
-final class RoundIntervals {
-    static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(3);
+public final class RoundIntervals {
+    public static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(3);
 
     /** 500 entries per second. Fewer rarely share a round. */
     private static final long MIN_PACED_ENTRIES_PER_TICK = 50;

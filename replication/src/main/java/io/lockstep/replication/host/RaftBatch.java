@@ -1,4 +1,4 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.runtime.Message;

@@ -1,7 +1,10 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.RaftLog;
 import java.util.List;
 

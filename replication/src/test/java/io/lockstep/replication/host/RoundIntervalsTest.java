@@ -1,4 +1,4 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,6 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
+import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.Append;
 import io.lockstep.replication.raft.RaftMessage.CopyResponse;

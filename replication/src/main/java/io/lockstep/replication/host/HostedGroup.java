@@ -1,9 +1,14 @@
-package io.lockstep.replication;
+package io.lockstep.replication.host;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.LogPosition;
+import io.lockstep.replication.Membership;
+import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.Leader;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
