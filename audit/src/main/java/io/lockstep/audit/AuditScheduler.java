@@ -74,7 +74,7 @@ final class AuditScheduler {
 
     private boolean isCoordinator() {
         return context.cluster().isConnected()
-                && AuditPlacement.listCoordinatorNodeIds(context.cluster().metadata())
+                && AuditPlacement.listViewNodeIds(context.cluster().metadata())
                                 .indexOf(context.runtime().nodeId())
                         == 0;
     }

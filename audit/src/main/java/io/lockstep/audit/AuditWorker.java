@@ -47,6 +47,7 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
             case AuditMessage.RunJob request -> runJob(request, responder);
             case AuditMessage.CancelJob(long jobId) -> removeJob(jobId);
             case AuditMessage.FetchRows request -> fetchRows(request, responder);
+            case AuditMessage.Ping _ -> responder.accept(new AuditMessage.Running());
             default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
         }
     }

@@ -1,5 +1,8 @@
 package io.lockstep.audit;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
@@ -8,6 +11,8 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +33,9 @@ final class RelationAudit {
     static final String OUTCOME_METRIC = "lockstep.audits";
 
     private static final Logger LOG = LoggerFactory.getLogger(RelationAudit.class);
+
+    /** Bounds the TLS handshakes that the coordinator runs at a time. */
+    private static final int MAX_CONCURRENT_PINGS = 32;
 
     private final AuditContext context;
     private final int relationId;
@@ -67,15 +75,27 @@ final class RelationAudit {
         viewPin = context.views().pinCut(cut.number());
     }
 
+    /**
+     * Connects to the view nodes before it chooses the cut. The pin must reach each of them while it still has that cut,
+     * and hundreds of new connections take longer.
+     */
     static Cancellable start(
             AuditContext context,
             int relationId,
             AuditMode mode,
             Consumer<AuditRecord> onFinished,
             Consumer<SqlError> onError) {
-        RelationAudit audit = new RelationAudit(context, relationId, mode, onFinished, onError);
-        context.loop().execute(audit.guardStep(audit::computeDigests));
-        return audit::stop;
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        AtomicReference<Cancellable> phase = new AtomicReference<>(() -> isCancelled.set(true));
+        List<Integer> nodeIds = AuditPlacement.listViewNodeIds(context.cluster().metadata());
+        Steps.runBounded(nodeIds, MAX_CONCURRENT_PINGS, context.workers()::pingNode, () -> {
+            if (!isCancelled.get()) {
+                RelationAudit audit = new RelationAudit(context, relationId, mode, onFinished, onError);
+                context.loop().execute(audit.guardStep(audit::computeDigests));
+                phase.set(audit::stop);
+            }
+        });
+        return () -> requireNonNull(phase.get()).cancel();
     }
 
     /** Returns whether an audit at a later cut may succeed after {@code error}. */

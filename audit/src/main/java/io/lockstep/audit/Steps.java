@@ -1,5 +1,7 @@
 package io.lockstep.audit;
 
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -15,10 +17,22 @@ final class Steps {
     }
 
     static <T> void runSequentially(List<T> items, BiConsumer<T, Runnable> step, Runnable onDone) {
-        if (items.isEmpty()) {
-            onDone.run();
+        runRemaining(items.iterator(), step, onDone);
+    }
+
+    /** Runs at most {@code maxConcurrency} steps at a time. */
+    static <T> void runBounded(List<T> items, int maxConcurrency, BiConsumer<T, Runnable> step, Runnable onDone) {
+        runConcurrently(
+                Collections.nCopies(maxConcurrency, items.iterator()),
+                (remaining, onDrained) -> runRemaining(remaining, step, onDrained),
+                onDone);
+    }
+
+    private static <T> void runRemaining(Iterator<T> items, BiConsumer<T, Runnable> step, Runnable onDone) {
+        if (items.hasNext()) {
+            step.accept(items.next(), () -> runRemaining(items, step, onDone));
         } else {
-            step.accept(items.getFirst(), () -> runSequentially(items.subList(1, items.size()), step, onDone));
+            onDone.run();
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -13,9 +14,11 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.host.RaftHost;
@@ -33,6 +36,7 @@ import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +45,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +56,7 @@ final class ControllerCluster {
     static final ClusterSettings SETTINGS = new ClusterSettings(12, 3, 1, ClusterSettings.AUTOMATIC, 1, 2, 20);
     private static final ReplicationOptions REPLICATION_OPTIONS = ReplicationOptions.forMemoryBudget(1 << 20);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int HEARTBEATS_PER_SECOND = 5;
 
     record Member(ControllerHost host, ControllerClient client, FakeShards shards, ReplicationHost replication) {
         ClusterView view() {
@@ -80,10 +86,12 @@ final class ControllerCluster {
     final NavigableMap<Integer, Member> members = new TreeMap<>();
     Predicate<Dataflow> isScanning = _ -> false;
     Predicate<Dataflow> hasFailed = _ -> false;
+    IntToLongFunction readLoadByPartition = _ -> 0;
     long maxAppliedCut = Long.MAX_VALUE;
 
     private final ClusterBootstrap bootstrap;
     private final IntFunction<List<Role>> rolesByNodeId;
+    private final Map<ReplicaId, Long> readCosts = new HashMap<>();
     private final Map<Long, Cut> observedCuts = new HashMap<>();
 
     ControllerCluster(long seed, int nodeCount) {
@@ -156,6 +164,10 @@ final class ControllerCluster {
 
     int getLeaderId() {
         return getMetadata().controller().leaderId();
+    }
+
+    int countLedShards(int nodeId) {
+        return Collections.frequency(Lists.transform(getMetadata().shards(), GroupPlacement::leaderId), nodeId);
     }
 
     List<Dataflow> listDataflows(Dataflow.State state) {
@@ -270,6 +282,14 @@ final class ControllerCluster {
         }
     }
 
+    /** Adds one replica's share of the reads between two heartbeats. */
+    private long advanceReadCost(int nodeId, Dataflow dataflow, int partition) {
+        long load = readLoadByPartition.applyAsLong(partition)
+                / dataflow.viewNodeIds().get(partition).size();
+        return readCosts.merge(
+                new ReplicaId(dataflow.id(), partition, nodeId), load / HEARTBEATS_PER_SECOND, Long::sum);
+    }
+
     private List<ReplicaProgress> listProgress(int nodeId, ClusterView view) {
         List<ReplicaProgress> replicas = new ArrayList<>();
         for (Dataflow dataflow : view.metadata().dataflows().values()) {
@@ -281,7 +301,15 @@ final class ControllerCluster {
                 for (int partition = 0; partition < dataflow.getNodeIds(role).size(); partition++) {
                     if (dataflow.getNodeIds(role).get(partition).contains(nodeId)) {
                         replicas.add(new ReplicaProgress(
-                                dataflow.id(), role, partition, cutNumber, cutNumber, 0, 0, failure));
+                                dataflow.id(),
+                                role,
+                                partition,
+                                cutNumber,
+                                cutNumber,
+                                0,
+                                0,
+                                failure,
+                                role == Role.VIEW ? advanceReadCost(nodeId, dataflow, partition) : 0));
                     }
                 }
             }

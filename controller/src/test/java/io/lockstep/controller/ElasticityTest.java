@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.lockstep.controller.feed.ClusterIdentity;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -14,7 +13,6 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.sql.plan.Plans;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +27,7 @@ class ElasticityTest {
                         assertThat(shard.voters().stream().map(id -> id % 3)).containsExactlyInAnyOrder(0, 1, 2));
         for (int nodeId = 0; nodeId < 6; nodeId++) {
             assertThat(countShardReplicas(cluster, nodeId)).isEqualTo(6);
-            assertThat(countLedShards(cluster, nodeId)).isEqualTo(2);
+            assertThat(cluster.countLedShards(nodeId)).isEqualTo(2);
         }
     }
 
@@ -45,13 +43,14 @@ class ElasticityTest {
 
         cluster.startNode(newId);
         cluster.runUntil(() -> countShardReplicas(cluster, newId) == 6
-                && cluster.getMetadata().listHostedRoles(newId).contains(Role.VIEW));
+                && cluster.getMetadata().listHostedRoles().get(newId).contains(Role.VIEW));
         assertThat(cluster.awaitError(cluster.startAlterSystem("remove_node", oldId))
                         .message())
                 .contains("still hosts");
 
         cluster.awaitValue(cluster.startAlterSystem("drain_node", oldId));
-        cluster.runUntil(() -> cluster.getMetadata().listHostedRoles(oldId).isEmpty());
+        cluster.runUntil(
+                () -> cluster.getMetadata().listHostedRoles().get(oldId).isEmpty());
         cluster.crashNode(oldId);
         cluster.awaitStable();
         cluster.awaitValue(cluster.startAlterSystem("remove_node", oldId));
@@ -73,7 +72,7 @@ class ElasticityTest {
         assertThat(cluster.getMetadata().isLive(1)).isFalse();
         assertThat(countShardReplicas(cluster, 1)).isEqualTo(12);
 
-        cluster.runUntil(() -> cluster.getMetadata().listHostedRoles(1).isEmpty());
+        cluster.runUntil(() -> cluster.getMetadata().listHostedRoles().get(1).isEmpty());
         assertThat(cluster.getMetadata().listGroups())
                 .allSatisfy(group -> assertThat(group.voters()).containsExactly(0, 2, 3));
 
@@ -138,7 +137,7 @@ class ElasticityTest {
         cluster.runUntil(() -> {
             assertThat(cluster.members.values())
                     .allMatch(member -> member.host().isCaughtUp());
-            return cluster.getMetadata().listHostedRoles(2).isEmpty();
+            return cluster.getMetadata().listHostedRoles().get(2).isEmpty();
         });
     }
 
@@ -151,15 +150,15 @@ class ElasticityTest {
 
         writeFor(cluster, Duration.ofSeconds(12));
         assertThat(cluster.getMember(2).host().isCaughtUp()).isFalse();
-        assertThat(countLedShards(cluster, 2)).isZero();
+        assertThat(cluster.countLedShards(2)).isZero();
 
         cluster.maxAppliedCut = Long.MAX_VALUE;
         writeFor(cluster, Duration.ofSeconds(2));
-        assertThat(countLedShards(cluster, 2))
+        assertThat(cluster.countLedShards(2))
                 .as("one transfer from each busy node")
                 .isLessThanOrEqualTo(2);
         writeFor(cluster, Duration.ofSeconds(8));
-        assertThat(countLedShards(cluster, 2)).isEqualTo(4);
+        assertThat(cluster.countLedShards(2)).isEqualTo(4);
     }
 
     @Test
@@ -181,10 +180,6 @@ class ElasticityTest {
             cluster.write(millis % cluster.getMetadata().shardCount());
             cluster.simulation.runFor(Duration.ofMillis(1));
         }
-    }
-
-    private static int countLedShards(ControllerCluster cluster, int nodeId) {
-        return Collections.frequency(Lists.transform(cluster.getMetadata().shards(), GroupPlacement::leaderId), nodeId);
     }
 
     private static Dataflow getActiveDataflow(ControllerCluster cluster) {

@@ -8,6 +8,7 @@ import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.lane.NodeResources;
 import io.lockstep.gateway.lane.SequenceCache;
 import io.lockstep.gateway.lane.TokenReporter;
+import io.lockstep.gateway.lane.TurnQueue;
 import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.pgwire.BufferPool;
 import io.lockstep.pgwire.PgConnection;
@@ -119,6 +120,7 @@ public final class Gateway {
                 views,
                 new AuditClient(runtime, lane, cluster),
                 new CutWaiters(cluster, loop),
+                new TurnQueue(loop),
                 new TokenReporter(),
                 new WritePacer(WritePacer.Kind.TRANSACTION, loop, cluster),
                 new WritePacer(WritePacer.Kind.BULK, loop, cluster),

@@ -4,8 +4,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.lockstep.jdbc.balancing.NodeLatency;
+import io.lockstep.jdbc.balancing.ReplicaCandidates;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,11 +20,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /** The node addresses, node health and statement routes of one cluster, as learned through SQL. Thread-safe. */
 final class Topology {
@@ -58,17 +58,16 @@ final class Topology {
 
     /** Returns one of {@code nodeIds} that is up and responsive: {@code preferred}, or else the first from {@code offset}. */
     Optional<HostAndPort> chooseAddress(List<Integer> nodeIds, HostAndPort preferred, int offset) {
-        List<HostAndPort> addresses = nodeIds.stream()
-                .map(addressesByNodeId::get)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toCollection(ArrayList::new));
-        int preferredIndex = addresses.indexOf(preferred);
-        Collections.rotate(addresses, -(preferredIndex >= 0 ? preferredIndex : offset));
-        List<HostAndPort> candidates = addresses.stream()
-                .filter(address -> failedAddresses.getIfPresent(address) == null)
-                .distinct()
-                .limit(NodeLatency.MAX_CANDIDATE_COUNT)
-                .toList();
+        Map<Integer, HostAndPort> upAddresses = addressesByNodeId;
+        List<Optional<HostAndPort>> addresses =
+                Lists.transform(nodeIds, nodeId -> Optional.ofNullable(upAddresses.get(nodeId)));
+        int preferredIndex = addresses.indexOf(Optional.of(preferred));
+        List<HostAndPort> candidates = Lists.transform(
+                ReplicaCandidates.selectCandidates(
+                        addresses,
+                        preferredIndex >= 0 ? preferredIndex : offset,
+                        address -> address.isPresent() && failedAddresses.getIfPresent(address.get()) == null),
+                Optional::orElseThrow);
         long nowNanos = System.nanoTime();
         return NodeLatency.listResponsive(
                         candidates, address -> getLatency(address).estimateNanos(nowNanos))

@@ -72,7 +72,8 @@ final class ProjectorReplica {
                 toReportedCut(durableCut),
                 scannedRowCount,
                 totalRowCount,
-                failure);
+                failure,
+                /* readCost= */ 0);
     }
 
     private String describeMissingStages() {

@@ -5,7 +5,6 @@ import io.lockstep.controller.ClusterBootstrap;
 import io.lockstep.controller.ControllerHost;
 import io.lockstep.gateway.Gateway;
 import io.lockstep.projector.ProjectorHost;
-import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
@@ -84,7 +83,7 @@ public final class Node {
         return controller != null
                 && !controller.isCaughtUp()
                 && controller.clusterView().metadata().nodes().values().stream()
-                        .anyMatch(node -> node.hasRole(Role.GATEWAY) && node.liveness() == ClusterNode.Liveness.UP);
+                        .anyMatch(node -> node.hasRole(Role.GATEWAY) && node.isUp());
     }
 
     private void startRoles(ControllerHost joined, RandomGenerator secretRandom) {

@@ -104,7 +104,8 @@ final class ViewWriter {
                             replica.checkpointCut(),
                             0,
                             0,
-                            replica.failure());
+                            replica.failure(),
+                            replica.readCost());
                 })
                 .toList();
     }

@@ -9,6 +9,7 @@ import io.lockstep.bench.workload.Query;
 import io.lockstep.bench.workload.SessionChecker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -25,6 +26,7 @@ final class ClientSession implements ResponseListener {
     private SessionChecker checker;
     private @Nullable PipelinedConnection connection;
     private @Nullable String error;
+    private long progressNanos;
     private boolean hasUnsentBytes;
     private boolean isRollingBack;
 
@@ -72,6 +74,9 @@ final class ClientSession implements ResponseListener {
     void send(Request request) {
         request.operation().send(requireNonNull(connection));
         connection.sync();
+        if (inFlight.isEmpty()) {
+            progressNanos = System.nanoTime();
+        }
         inFlight.add(request);
         hasUnsentBytes = true;
     }
@@ -84,7 +89,15 @@ final class ClientSession implements ResponseListener {
         }
     }
 
+    /** A server that has lost power does not close its connections. */
+    void failIfSilent(long nowNanos) {
+        if (!inFlight.isEmpty() && nowNanos - progressNanos > SessionPool.TIMEOUT_NANOS) {
+            onFailure(new SocketTimeoutException("the server did not respond"));
+        }
+    }
+
     void receive() {
+        progressNanos = System.nanoTime();
         try {
             requireNonNull(connection).receive(this);
             flush();

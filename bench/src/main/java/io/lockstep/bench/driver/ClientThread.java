@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.net.HostAndPort;
 import io.lockstep.bench.data.Scale;
 import io.lockstep.bench.driver.Request.Outcome;
 import io.lockstep.bench.report.Measure;
@@ -26,7 +25,6 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +37,14 @@ final class ClientThread implements Closeable {
     private static final long FIRST_REPRICING_NANOS = SECONDS.toNanos(3);
     private static final long VISIBILITY_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+    private static final long TIMEOUT_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
     private final RunOptions options;
     private final RandomGenerator random;
     private final OperationMix mix;
     private final ClientContext context;
     private final RequestPool readers;
+    private final RequestPool wholeHistoryReaders;
     private final RequestPool writers;
     private final @Nullable RequestPool routedTokenReaders;
     private final List<SessionPool> tokenReaders = new ArrayList<>();
@@ -56,6 +56,7 @@ final class ClientThread implements Closeable {
     private long nextProbeNanos = System.nanoTime();
     private long nextPollNanos = System.nanoTime();
     private long nextReadBatchNanos = System.nanoTime();
+    private long nextTimeoutCheckNanos = System.nanoTime();
     private long pendingCount;
 
     ClientThread(DatabaseUrl url, @Nullable RouteTracker tracker, Scale scale, RunOptions options, int clientIndex)
@@ -68,17 +69,19 @@ final class ClientThread implements Closeable {
         int readerCount = Math.ceilDiv(options.readConnectionCount, options.threadCount);
         int writerCount = Math.ceilDiv(options.writeConnectionCount, options.threadCount);
         if (tracker != null) {
-            Supplier<List<List<HostAndPort>>> viewHosts =
-                    () -> tracker.getRoutes().viewHosts();
             this.readers = new HotKeyPool(
-                    viewHosts,
-                    new RoutedPool(context, viewHosts, clientIndex, readerCount, options.depth),
-                    new RoutedPool(
-                            context, () -> tracker.getRoutes().hotKeyHosts(), clientIndex, readerCount, options.depth));
-            this.writers = new RoutedPool(context, () -> tracker.getRoutes().shardHosts(), clientIndex, writerCount, 1);
-            this.routedTokenReaders = new RoutedPool(context, viewHosts, clientIndex, 1, TOKEN_READ_DEPTH);
+                    tracker,
+                    new RoutedPool(context, tracker, Routes::viewHosts, clientIndex, readerCount, options.depth),
+                    new RoutedPool(context, tracker, Routes::hotKeyHosts, clientIndex, readerCount, options.depth));
+            // All pages of a partition may share one pipeline, which a result of any length would block.
+            this.wholeHistoryReaders =
+                    new RoutedPool(context, tracker, Routes::viewHosts, clientIndex, 1, options.depth);
+            this.writers = new RoutedPool(context, tracker, Routes::shardHosts, clientIndex, writerCount, 1);
+            this.routedTokenReaders =
+                    new RoutedPool(context, tracker, Routes::viewHosts, clientIndex, 1, TOKEN_READ_DEPTH);
         } else {
             this.readers = new SessionPool(context, clientIndex * readerCount, readerCount, options.depth);
+            this.wholeHistoryReaders = readers;
             this.writers = new SessionPool(context, clientIndex * writerCount, writerCount, 1);
             this.routedTokenReaders = null;
             int tokenReaderCount = Math.min(url.hosts().size(), MAX_TOKEN_CONNECTIONS);
@@ -156,6 +159,11 @@ final class ClientThread implements Closeable {
         if (now >= nextReadBatchNanos) {
             nextReadBatchNanos = now + MILLISECONDS.toNanos(options.readBatchMillis);
             readers.dispatch(now);
+            wholeHistoryReaders.dispatch(now);
+        }
+        if (now >= nextTimeoutCheckNanos) {
+            nextTimeoutCheckNanos = now + TIMEOUT_CHECK_INTERVAL_NANOS;
+            List.copyOf(context.selector().keys()).forEach(key -> ((ClientSession) key.attachment()).failIfSilent(now));
         }
         writers.dispatch(now);
         tokenReaders.forEach(pool -> pool.dispatch(now));
@@ -173,9 +181,10 @@ final class ClientThread implements Closeable {
         } else if (random.nextDouble() < options.hotReadFraction) {
             submit(readers, mix.readBestSeller(), scheduledNanos, this::onRead);
         } else {
+            Operation read = options.onlyPage == null ? mix.drawRead() : mix.drawRead(options.onlyPage);
             submit(
-                    readers,
-                    options.onlyPage == null ? mix.drawRead() : mix.drawRead(options.onlyPage),
+                    read.measure() == Measure.WHOLE_HISTORY ? wholeHistoryReaders : readers,
+                    read,
                     scheduledNanos,
                     this::onRead);
         }

@@ -1,23 +1,20 @@
 package io.lockstep.bench.driver;
 
-import com.google.common.net.HostAndPort;
 import io.lockstep.bench.report.Measure;
 import io.lockstep.bench.workload.Operation;
 import io.lockstep.jdbc.balancing.HotKeys;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Sends the reads of hot keys to any view node instead of their owners, as the routing JDBC driver does. */
 final class HotKeyPool implements RequestPool {
-    private final Supplier<List<List<HostAndPort>>> placement;
+    private final RouteTracker tracker;
     private final RequestPool owners;
     private final RequestPool anyNodes;
     private final Map<Measure, HotKeys> hotKeysByPage = new EnumMap<>(Measure.class);
 
-    HotKeyPool(Supplier<List<List<HostAndPort>>> placement, RequestPool owners, RequestPool anyNodes) {
-        this.placement = placement;
+    HotKeyPool(RouteTracker tracker, RequestPool owners, RequestPool anyNodes) {
+        this.tracker = tracker;
         this.owners = owners;
         this.anyNodes = anyNodes;
     }
@@ -25,7 +22,7 @@ final class HotKeyPool implements RequestPool {
     @Override
     public void submit(Request request) {
         Operation read = request.operation();
-        boolean isHot = placement.get().size() > 1
+        boolean isHot = tracker.getRoutes().viewHosts().size() > 1
                 && hotKeysByPage
                         .computeIfAbsent(read.measure(), _ -> new HotKeys())
                         .recordRead(read.routingKey());

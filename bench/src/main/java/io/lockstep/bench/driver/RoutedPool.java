@@ -10,6 +10,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import io.lockstep.jdbc.balancing.NodeLatency;
+import io.lockstep.jdbc.balancing.ReplicaCandidates;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each request to a responsive node that owns its key, as the routing JDBC driver does. */
 final class RoutedPool implements RequestPool {
@@ -32,7 +33,8 @@ final class RoutedPool implements RequestPool {
     private record Partition(Queue<Request> backlog, List<HostPool> candidates, boolean reachesAllOwners) {}
 
     private final ClientContext context;
-    private final Supplier<List<List<HostAndPort>>> placementSource;
+    private final RouteTracker tracker;
+    private final Function<Routes, List<List<HostAndPort>>> getOwners;
     private final int clientIndex;
     private final int connectionCount;
     private final int depth;
@@ -41,19 +43,21 @@ final class RoutedPool implements RequestPool {
     /** Pools of former owners. They stay open until their requests have ended. */
     private final List<HostPool> retiredPools = new ArrayList<>();
 
-    private List<List<HostAndPort>> placement = List.of();
+    private @Nullable Routes routes;
     private List<Partition> partitions = List.of();
     private int rotation;
 
-    /** @param placementSource supplies the owners of each partition, as the same object until they change */
+    /** @param getOwners returns the owners of each partition */
     RoutedPool(
             ClientContext context,
-            Supplier<List<List<HostAndPort>>> placementSource,
+            RouteTracker tracker,
+            Function<Routes, List<List<HostAndPort>>> getOwners,
             int clientIndex,
             int connectionCount,
             int depth) {
         this.context = context;
-        this.placementSource = placementSource;
+        this.tracker = tracker;
+        this.getOwners = getOwners;
         this.clientIndex = clientIndex;
         this.connectionCount = connectionCount;
         this.depth = depth;
@@ -108,11 +112,12 @@ final class RoutedPool implements RequestPool {
     }
 
     private void followPlacement() {
-        List<List<HostAndPort>> previous = placement;
-        placement = placementSource.get();
-        if (placement.equals(previous)) {
+        Routes previous = routes;
+        routes = tracker.getRoutes();
+        if (routes.equals(previous)) {
             return;
         }
+        List<List<HostAndPort>> placement = getOwners.apply(routes);
         Set<HostAndPort> hosts =
                 ImmutableSet.copyOf(Iterables.concat(Lists.transform(placement, this::selectCandidates)));
         Map<HostAndPort, HostPool> unused = Maps.filterKeys(poolsByHost, host -> !hosts.contains(host));
@@ -133,12 +138,9 @@ final class RoutedPool implements RequestPool {
         return new Partition(new ArrayDeque<>(), candidates, candidates.size() == owners.size());
     }
 
-    /** Consecutive clients start at consecutive {@code owners}, so that all owners have equally many clients. */
     private List<HostAndPort> selectCandidates(List<HostAndPort> owners) {
-        int count = Math.min(owners.size(), NodeLatency.MAX_CANDIDATE_COUNT);
-        return IntStream.range(clientIndex, clientIndex + count)
-                .mapToObj(index -> owners.get(index % owners.size()))
-                .toList();
+        return ReplicaCandidates.selectCandidates(
+                owners, clientIndex, requireNonNull(routes).upHosts()::contains);
     }
 
     private void awaitConnections() {

@@ -15,20 +15,26 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
- * The live owners of the keys. A list is empty while a partition has no live replica, or a shard no leader.
+ * The owners of the keys. The list of a shard is empty while it has no leader.
  *
  * @param viewHosts the replicas of each view partition
  * @param shardHosts the leader of each shard
  * @param hotKeyHosts all view replicas, as one partition
+ * @param upHosts the nodes that are up
  */
 record Routes(
-        List<List<HostAndPort>> viewHosts, List<List<HostAndPort>> shardHosts, List<List<HostAndPort>> hotKeyHosts) {
-    private static final String NODE_QUERY = "SELECT node_id, sql_address FROM lockstep.nodes WHERE state = 'up'";
+        List<List<HostAndPort>> viewHosts,
+        List<List<HostAndPort>> shardHosts,
+        List<List<HostAndPort>> hotKeyHosts,
+        Set<HostAndPort> upHosts) {
+    private static final String NODE_QUERY = "SELECT node_id, sql_address, state = 'up' FROM lockstep.nodes";
     private static final String SHARD_QUERY = "SELECT leader_node_id FROM lockstep.shards ORDER BY shard_id";
     private static final String PAGE_QUERY = "SELECT * FROM product_page WHERE product_id = ?";
 
@@ -36,8 +42,13 @@ record Routes(
         try (Statement statement = connection.createStatement();
                 PreparedStatement page = connection.prepareStatement(PAGE_QUERY)) {
             Map<String, HostAndPort> hostsByNodeId = new HashMap<>();
+            Set<HostAndPort> upHosts = new HashSet<>();
             for (ResultSet rows = statement.executeQuery(NODE_QUERY); rows.next(); ) {
-                hostsByNodeId.put(rows.getString(1), HostAndPort.fromString(rows.getString(2)));
+                HostAndPort host = HostAndPort.fromString(rows.getString(2));
+                hostsByNodeId.put(rows.getString(1), host);
+                if (rows.getBoolean(3)) {
+                    upHosts.add(host);
+                }
             }
             List<String> leaderIds = new ArrayList<>();
             for (ResultSet rows = statement.executeQuery(SHARD_QUERY); rows.next(); ) {
@@ -52,7 +63,8 @@ record Routes(
             return new Routes(
                     viewHosts,
                     resolveHosts(leaderIds, hostsByNodeId),
-                    List.of(ImmutableSet.copyOf(Iterables.concat(viewHosts)).asList()));
+                    List.of(ImmutableSet.copyOf(Iterables.concat(viewHosts)).asList()),
+                    upHosts);
         }
     }
 

@@ -11,6 +11,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -110,7 +111,7 @@ public final class PipelinedConnection implements Closeable {
 
     /** Reads once, and dispatches the complete messages. */
     public void receive(ResponseListener listener) throws IOException {
-        if (channel.read(input) < 0) {
+        if (readInput() < 0) {
             throw new EOFException("the server closed the connection");
         }
         input.flip();
@@ -128,8 +129,16 @@ public final class PipelinedConnection implements Closeable {
         channel.close();
     }
 
+    private int readInput() throws IOException {
+        // Only the socket's stream has a read timeout.
+        return channel.isBlocking()
+                ? Channels.newChannel(channel.socket().getInputStream()).read(input)
+                : channel.read(input);
+    }
+
     private void startUp(DatabaseUrl url, HostAndPort host, List<String> statements) throws IOException {
         channel.socket().connect(new InetSocketAddress(host.getHost(), host.getPort()), CONNECT_TIMEOUT_MILLIS);
+        channel.socket().setSoTimeout(CONNECT_TIMEOUT_MILLIS);
         channel.socket().setTcpNoDelay(true);
         output.putInt(0).putInt(PROTOCOL_VERSION);
         List.of("user", url.user(), "database", url.database(), "TimeZone", "UTC", "")

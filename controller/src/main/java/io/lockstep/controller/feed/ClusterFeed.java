@@ -52,7 +52,7 @@ final class ClusterFeed {
         this.statusSource = statusSource;
         this.publisher =
                 new FeedPublisher(endpoint, view.metadata(), view.latestCut(), view::findCut, view::viewBacklog);
-        this.upstream = new Upstream(endpoint);
+        this.upstream = new Upstream(loop);
         this.schemaChangeNanos = loop.nowNanos();
         this.nextCatchUpNanos = loop.nowNanos();
         registerAddresses(view.metadata().nodes().values());
@@ -63,10 +63,6 @@ final class ClusterFeed {
     void onHeartbeat(int nodeId, Heartbeat heartbeat) {
         heartbeat.statuses().forEach(status -> unsentStatuses.put(status.nodeId(), status));
         publisher.answerHeartbeat(nodeId, heartbeat, upstream.getAgeNanos());
-    }
-
-    void onUnsubscribe(int nodeId) {
-        publisher.unsubscribe(nodeId);
     }
 
     void onUpdate(Address sender, Update update) {

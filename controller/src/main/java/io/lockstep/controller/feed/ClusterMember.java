@@ -165,7 +165,6 @@ public final class ClusterMember {
         switch (message) {
             case FeedMessage.Update update -> session.feed().onUpdate(sender, update);
             case FeedMessage.Heartbeat heartbeat -> session.feed().onHeartbeat(sender.nodeId(), heartbeat);
-            case FeedMessage.Unsubscribe _ -> session.feed().onUnsubscribe(sender.nodeId());
             case FeedMessage.ConfirmCommits _ -> {
                 long clusterId = session.view().metadata().clusterId();
                 session.reporter()
@@ -188,7 +187,14 @@ public final class ClusterMember {
         Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
                 .register(runtime.metrics());
 
-        ClusterFeed feed = new ClusterFeed(endpoint, runtime.network(), view, () -> reporter.createStatus(incarnation));
+        LoopDelayProbe loopDelay = new LoopDelayProbe(runtime, endpoint.loop());
+        Gauge.builder("lockstep.loop.delay.seconds", () -> loopDelay.getAverageNanos() / 1e9)
+                .register(runtime.metrics());
+        ClusterFeed feed = new ClusterFeed(
+                endpoint,
+                runtime.network(),
+                view,
+                () -> reporter.createStatus(incarnation, loopDelay.getAverageNanos()));
         feed.onUpdate(sender, update);
         session = new Session(view, feed, reporter);
         saveIdentity(ClusterIdentity.create(runtime.nodeId(), metadata));

@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class CutPacing {
     private static final long NANOS_PER_ENTRY = MICROSECONDS.toNanos(500);
 
+    /** More reports per cut lower the delay of a commit, at the price of messages to the controller. */
+    private static final int MIN_REPORTS_PER_CUT = 3;
+
+    /** A position that is reported earlier than this before the next cut arrives is superseded before it is used. */
+    private static final long REPORT_WINDOW_NANOS = MILLISECONDS.toNanos(32);
+
     private CutPacing() {}
 
     /** Returns the interval to wait after {@code cut}, which follows {@code previous} if that is known. */
@@ -28,5 +34,11 @@ public final class CutPacing {
                 ? metadata.getDefaultCutIntervalNanos()
                 : MILLISECONDS.toNanos(configuredMillis);
         return Math.min(entryCount * NANOS_PER_ENTRY, maxNanos);
+    }
+
+    /** Returns the time until a node reports its positions again. {@code isCutNew} marks the first report after a cut. */
+    static long computeReportDelayNanos(long intervalNanos, boolean isCutNew) {
+        long delayNanos = Math.min(intervalNanos, REPORT_WINDOW_NANOS) / MIN_REPORTS_PER_CUT;
+        return isCutNew ? Math.max(delayNanos, intervalNanos - REPORT_WINDOW_NANOS) : delayNanos;
     }
 }

@@ -31,8 +31,6 @@ public sealed interface FeedMessage extends Message {
     record Heartbeat(long metadataVersion, long cutNumber, boolean treeChild, List<NodeStatus> statuses)
             implements FeedMessage {}
 
-    record Unsubscribe() implements FeedMessage {}
-
     /**
      * Brings the receiver to {@code metadataVersion}, by {@code metadata} or {@code deltas}, and then delivers cuts.
      *

@@ -56,10 +56,6 @@ public final class FeedPublisher {
         expiryNanosByNodeId.put(nodeId, endpoint.loop().nowNanos() + SUBSCRIPTION_NANOS);
     }
 
-    public void unsubscribe(int nodeId) {
-        expiryNanosByNodeId.remove(nodeId);
-    }
-
     public void answerHeartbeat(int nodeId, Heartbeat heartbeat, long ageNanos) {
         if (heartbeat.treeChild() || expiryNanosByNodeId.size() < MAX_SUBSCRIBERS) {
             subscribe(nodeId);

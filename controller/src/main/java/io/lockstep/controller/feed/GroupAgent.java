@@ -39,7 +39,7 @@ final class GroupAgent {
             return;
         }
         ClusterMetadata metadata = view.metadata();
-        int maxTransferCount = transferPacer.startPass(view.latestCut());
+        int maxTransferCount = transferPacer.startPass(view.latestCut(), metadata.isResponsive(nodeId));
         int transferCount = 0;
         for (GroupPlacement placement : metadata.listGroups()) {
             ReplicatedGroup group = replication.findGroup(placement.groupId());
@@ -87,7 +87,7 @@ final class GroupAgent {
 
     private boolean shouldTransfer(ClusterMetadata metadata, GroupPlacement placement) {
         ClusterNode preferred = metadata.nodes().get(placement.preferredLeaderId());
-        return preferred != null && preferred.nodeId() != nodeId && preferred.liveness() == ClusterNode.Liveness.UP;
+        return preferred != null && preferred.nodeId() != nodeId && preferred.isUp();
     }
 
     private static boolean hasReachedTarget(ReplicatedGroup group, GroupPlacement placement) {

@@ -18,9 +18,6 @@ import java.util.function.Consumer;
 
 /** Sends the committed positions and the leaderships of one replication host to the controller, from the host's lane. */
 final class GroupReporter {
-    /** More reports per cut lower the delay of a commit, at the price of messages to the controller. */
-    private static final int REPORTS_PER_CUT = 3;
-
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final ClusterView view;
@@ -30,6 +27,7 @@ final class GroupReporter {
     private boolean leadershipsUnsent;
     private boolean flushScheduled;
     private long nextFlushNanos;
+    private long cutNumberAtLastFlush;
     private int controllerLeaderId;
 
     GroupReporter(Network network, ClusterView view, ReplicationHost replication) {
@@ -114,6 +112,8 @@ final class GroupReporter {
                 new FeedMessage.GroupReport(metadata.clusterId(), unsent, leaderships));
         Cut cut = view.latestCut();
         long intervalNanos = CutPacing.computeIntervalNanos(metadata, view.findCut(cut.number() - 1), cut);
-        nextFlushNanos = loop.nowNanos() + intervalNanos / REPORTS_PER_CUT;
+        nextFlushNanos = loop.nowNanos()
+                + CutPacing.computeReportDelayNanos(intervalNanos, cut.number() != cutNumberAtLastFlush);
+        cutNumberAtLastFlush = cut.number();
     }
 }

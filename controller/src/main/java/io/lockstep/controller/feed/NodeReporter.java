@@ -82,7 +82,7 @@ final class NodeReporter implements StatusReporter {
         return caughtUpConditions.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
-    NodeStatus createStatus(long incarnation) {
+    NodeStatus createStatus(long incarnation, long loopDelayNanos) {
         catchUp.update(
                 loop.nowNanos(),
                 view.isConnected(),
@@ -91,7 +91,13 @@ final class NodeReporter implements StatusReporter {
                         Math.min(findOldestAppliedCut(Role.PROJECTOR), findOldestAppliedCut(Role.VIEW))));
         long cutNumber = view.latestCut().number();
         return new NodeStatus(
-                endpoint.address().nodeId(), incarnation, ++statusSequence, isCaughtUp(), cutNumber, listProgress());
+                endpoint.address().nodeId(),
+                incarnation,
+                ++statusSequence,
+                isCaughtUp(),
+                cutNumber,
+                listProgress(),
+                loopDelayNanos);
     }
 
     /** Returns the age of the oldest cut that a local replica of an active view has not applied. Thread-safe. */

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param sequence orders the statuses of one incarnation
  * @param cutNumber the latest cut that the node's feed has published
+ * @param loopDelayNanos how long a task has recently waited for the node's event loops, on average
  */
 public record NodeStatus(
         int nodeId,
@@ -15,4 +16,5 @@ public record NodeStatus(
         long sequence,
         boolean caughtUp,
         long cutNumber,
-        List<ReplicaProgress> replicas) {}
+        List<ReplicaProgress> replicas,
+        long loopDelayNanos) {}

@@ -16,14 +16,14 @@ final class TransferPacer {
     private long previousEntryCount;
     private int passCount;
 
-    /** Returns how many transfers the pass that starts now may make. */
-    int startPass(Cut latestCut) {
+    /** Returns how many transfers the pass that starts now may make. A node that is not responsive never pauses. */
+    int startPass(Cut latestCut, boolean isResponsive) {
         long entryCount = latestCut.countEntries();
         boolean isBusy = entryCount - previousEntryCount >= BUSY_ENTRIES_PER_PASS;
         previousEntryCount = entryCount;
         if (!isBusy) {
             return IDLE_TRANSFERS_PER_PASS;
         }
-        return ++passCount % PASSES_PER_BUSY_TRANSFER == 0 ? 1 : 0;
+        return ++passCount % PASSES_PER_BUSY_TRANSFER == 0 || !isResponsive ? 1 : 0;
     }
 }

@@ -3,9 +3,8 @@ package io.lockstep.controller.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Sets;
 import io.lockstep.runtime.Address;
-import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,24 +19,24 @@ final class Upstream {
     private static final long SILENT_NANOS = MILLISECONDS.toNanos(500);
     private static final long DISCONNECTED_NANOS = SECONDS.toNanos(3);
 
-    private final Endpoint endpoint;
+    private final EventLoop loop;
     private Map<Address, Parent> parents = new LinkedHashMap<>();
     private long controllerContactNanos;
 
-    Upstream(Endpoint endpoint) {
-        this.endpoint = endpoint;
-        this.controllerContactNanos = endpoint.loop().nowNanos();
+    Upstream(EventLoop loop) {
+        this.loop = loop;
+        this.controllerContactNanos = loop.nowNanos();
     }
 
-    /** Returns whether the set of parents changed. */
+    /**
+     * Returns whether the set of parents changed. A former parent sends cuts until its subscription expires, which covers
+     * the time to connect to the new one.
+     */
     boolean setParents(List<Address> addresses) {
         Map<Address, Parent> previous = parents;
         parents = new LinkedHashMap<>();
         for (Address address : addresses) {
             parents.put(address, previous.getOrDefault(address, new Parent(controllerContactNanos)));
-        }
-        for (Address address : Sets.difference(previous.keySet(), parents.keySet())) {
-            endpoint.send(address, new FeedMessage.Unsubscribe());
         }
         return !previous.keySet().equals(parents.keySet());
     }
@@ -47,7 +46,7 @@ final class Upstream {
     }
 
     void recordUpdate(Address sender, long ageNanos) {
-        long nowNanos = endpoint.loop().nowNanos();
+        long nowNanos = loop.nowNanos();
         controllerContactNanos = Math.max(controllerContactNanos, nowNanos - ageNanos);
         Parent parent = parents.get(sender);
         if (parent != null) {
@@ -59,7 +58,7 @@ final class Upstream {
     /** Returns the first parent that responds and is itself in contact with the controller. */
     @Nullable
     Address findHealthyParent() {
-        long nowNanos = endpoint.loop().nowNanos();
+        long nowNanos = loop.nowNanos();
         for (Map.Entry<Address, Parent> entry : parents.entrySet()) {
             Parent parent = entry.getValue();
             if (nowNanos - parent.lastUpdateNanos < SILENT_NANOS
@@ -71,7 +70,7 @@ final class Upstream {
     }
 
     long getAgeNanos() {
-        return endpoint.loop().nowNanos() - controllerContactNanos;
+        return loop.nowNanos() - controllerContactNanos;
     }
 
     boolean isConnected() {

@@ -44,6 +44,7 @@ public final class ControllerLeader {
     private final Draft draft;
     private final FeedPublisher publisher;
     private final NodeTracker nodes;
+    private final SlowNodeDetector slowNodes;
     private final GroupTracker groups;
     private final SessionResources sessions;
     private final BuildCoordinator builds;
@@ -73,9 +74,10 @@ public final class ControllerLeader {
                 committed.cuts().latestCut(),
                 committed.cuts()::findCut,
                 backlogMonitor::backlog);
+        slowNodes = new SlowNodeDetector(draft.metadata(), nodes);
         groups = new GroupTracker(draft.metadata(), nodes);
         sessions = new SessionResources(draft, nodes);
-        DataflowPlacer placer = new DataflowPlacer(draft, health);
+        DataflowPlacer placer = new DataflowPlacer(draft, nodes, health);
         builds = new BuildCoordinator(draft, placer, health);
         supervisor = new DataflowSupervisor(draft, builds, placer, health);
         retention = new RetentionPolicy(draft, committed.cuts(), nodes);
@@ -98,7 +100,6 @@ public final class ControllerLeader {
                 publisher.answerHeartbeat(sender.nodeId(), heartbeat, 0);
                 advanceCommands();
             }
-            case FeedMessage.Unsubscribe _ -> publisher.unsubscribe(sender.nodeId());
             case FeedMessage.Join join -> pendingJoins.put(sender.nodeId(), join);
             case ControllerMessage.Execute(UUID requestId, ControllerCommand command) -> {
                 commands.execute(sender.nodeId(), requestId, command);
@@ -159,6 +160,7 @@ public final class ControllerLeader {
     }
 
     private void runMaintenance() {
+        slowNodes.updateNodes(MAINTENANCE_INTERVAL_NANOS);
         groups.updatePlacement();
         sessions.releaseOrphans();
         tentativeChanges.revertOrphans();

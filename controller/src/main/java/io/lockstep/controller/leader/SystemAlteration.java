@@ -28,7 +28,7 @@ final class SystemAlteration {
 
     private static void drainNode(MetadataEditor metadata, ClusterNode node) {
         ClusterMetadata current = metadata.current();
-        for (Role role : current.listHostedRoles(node.nodeId())) {
+        for (Role role : current.listHostedRoles().get(node.nodeId())) {
             int requiredCount = switch (role) {
                 case CONTROLLER -> current.controller().targetVoters().size();
                 case SHARD -> current.settings().replicationFactor();
@@ -52,7 +52,7 @@ final class SystemAlteration {
     }
 
     private static void removeNode(MetadataEditor metadata, ClusterNode node) {
-        Set<Role> hostedRoles = metadata.current().listHostedRoles(node.nodeId());
+        Set<Role> hostedRoles = metadata.current().listHostedRoles().get(node.nodeId());
         if (!hostedRoles.isEmpty()) {
             throw new SqlException(
                             SqlState.OBJECT_IN_USE,

@@ -1,8 +1,6 @@
 package io.lockstep.controller.placement;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -10,8 +8,6 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -31,7 +27,7 @@ public final class GroupPlanner {
             List<Integer> voters = placer.repair(List.of(), settings.replicationFactor());
             shards.add(GroupPlacement.create(shardId, voters).withPreferredLeader(GroupPlacement.NO_LEADER));
         }
-        return spreadLeaders(shards);
+        return LeaderPlanner.spreadLeaders(nodes, shards);
     }
 
     /** Returns the next placement of the controller's group. */
@@ -39,7 +35,13 @@ public final class GroupPlanner {
         List<Integer> voters = metadata.controller().targetVoters();
         ReplicaPlacer placer = new ReplicaPlacer(metadata.nodes().values(), Role.CONTROLLER, List.of(voters), _ -> 0);
         int voterCount = Math.max(voters.size(), metadata.settings().replicationFactor());
-        return retarget(metadata.controller(), placer.repair(voters, voterCount));
+        GroupPlacement group = retarget(metadata.controller(), placer.repair(voters, voterCount));
+        // Every cut waits for this leader, so it moves off a slow node, and for no other reason.
+        ClusterNode leader = metadata.nodes().get(group.leaderId());
+        return group.withPreferredLeader(group.targetVoters().stream()
+                .filter(nodeId -> leader != null && leader.slow() && metadata.isResponsive(nodeId))
+                .findFirst()
+                .orElse(GroupPlacement.NO_LEADER));
     }
 
     /** Returns the next placement of every shard. */
@@ -53,7 +55,7 @@ public final class GroupPlanner {
                 shard.isMoving() ? retarget(shard, placer.repair(shard.targetVoters(), replicationFactor)) : shard);
         startMoves(shards, MAX_REPAIR_MOVES, voters -> placer.repair(voters, replicationFactor));
         startMoves(shards, MAX_REBALANCING_MOVES, placer::rebalance);
-        return spreadLeaders(shards);
+        return LeaderPlanner.spreadLeaders(metadata.nodes().values(), shards);
     }
 
     private static void startMoves(
@@ -70,23 +72,5 @@ public final class GroupPlanner {
 
     private static GroupPlacement retarget(GroupPlacement group, List<Integer> voters) {
         return voters.equals(group.targetVoters()) ? group : group.withTargetVoters(voters);
-    }
-
-    private static List<GroupPlacement> spreadLeaders(List<GroupPlacement> shards) {
-        Multiset<Integer> leaderCounts =
-                HashMultiset.create(Lists.transform(shards, GroupPlacement::preferredLeaderId));
-        List<GroupPlacement> result = new ArrayList<>();
-        for (GroupPlacement shard : shards) {
-            int current = shard.preferredLeaderId();
-            int best = Collections.min(shard.targetVoters(), Comparator.comparingInt(leaderCounts::count));
-            if (shard.targetVoters().contains(current) && leaderCounts.count(current) <= leaderCounts.count(best) + 1) {
-                result.add(shard);
-            } else {
-                leaderCounts.remove(current);
-                leaderCounts.add(best);
-                result.add(shard.withPreferredLeader(best));
-            }
-        }
-        return result;
     }
 }

@@ -117,7 +117,9 @@ final class ReplicaPlacer {
     }
 
     private Multiset<String> countZones(List<Integer> members) {
-        return HashMultiset.create(Lists.transform(members, this::getZone));
+        List<String> zones = Lists.transform(members, this::getZone);
+        // Views need no majority, so once they are in every zone, using every node matters more than equal zones.
+        return HashMultiset.create(role == Role.VIEW ? Set.copyOf(zones) : zones);
     }
 
     private List<Integer> recordChange(List<Integer> before, List<Integer> after) {
@@ -131,6 +133,6 @@ final class ReplicaPlacer {
     }
 
     private boolean isUp(int nodeId) {
-        return mayHost(nodeId) && requireNonNull(nodes.get(nodeId)).liveness() == ClusterNode.Liveness.UP;
+        return mayHost(nodeId) && requireNonNull(nodes.get(nodeId)).isUp();
     }
 }

@@ -21,6 +21,7 @@ public record Lane(
         ViewClient views,
         AuditClient audits,
         CutWaiters cutWaiters,
+        TurnQueue pageTurns,
         TokenReporter tokenReporter,
         WritePacer transactionPacer,
         WritePacer bulkWritePacer,

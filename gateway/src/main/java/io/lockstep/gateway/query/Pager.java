@@ -32,13 +32,19 @@ final class Pager {
         }
         return Futures.repeatWhile(
                         () -> nextRequest != null,
-                        () -> session.drainOutputIfFull().thenCompose(_ -> readPage()))
+                        () -> session.drainOutputIfFull()
+                                .thenCompose(_ -> awaitTurn())
+                                .thenCompose(_ -> readPage()))
                 .whenComplete((_, _) -> {
                     if (pin != null) {
                         pin.cancel();
                     }
                 })
                 .thenCompose(_ -> PageRead.complete(session, rowCount));
+    }
+
+    private CompletableFuture<Void> awaitTurn() {
+        return rowCount == 0 ? Futures.DONE : session.lane().pageTurns().awaitTurn();
     }
 
     private CompletableFuture<Void> readPage() {

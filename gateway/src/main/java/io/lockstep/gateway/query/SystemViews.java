@@ -6,6 +6,7 @@ import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
 import io.lockstep.gateway.async.Futures;
@@ -58,7 +59,7 @@ public final class SystemViews {
             "lockstep.nodes",
             defineLocal(
                     "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
-                            + "zone text, draining bool, sql_address text, http_address text",
+                            + "zone text, draining bool, sql_address text, http_address text, slow bool",
                     SystemViews::listNodes),
             "lockstep.catalog",
             new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog),
@@ -150,7 +151,9 @@ public final class SystemViews {
     }
 
     private static Stream<Object[]> listNodes(ClusterView cluster) {
-        return cluster.metadata().nodes().values().stream().map(node -> {
+        ClusterMetadata metadata = cluster.metadata();
+        SetMultimap<Integer, Role> hostedRoles = metadata.listHostedRoles();
+        return metadata.nodes().values().stream().map(node -> {
             NodeDescriptor descriptor = node.descriptor();
             HostAndPort sqlAddress = HostAndPort.fromString(descriptor.sqlAddress());
             return createRow(
@@ -159,13 +162,12 @@ public final class SystemViews {
                     sqlAddress.getPortOrDefault(0),
                     node.liveness(),
                     Joiner.on(',').join(descriptor.roles()).toLowerCase(Locale.ROOT),
-                    Joiner.on(',')
-                            .join(cluster.metadata().listHostedRoles(node.nodeId()))
-                            .toLowerCase(Locale.ROOT),
+                    Joiner.on(',').join(hostedRoles.get(node.nodeId())).toLowerCase(Locale.ROOT),
                     descriptor.zone(),
                     node.draining(),
                     descriptor.sqlAddress(),
-                    descriptor.httpAddress());
+                    descriptor.httpAddress(),
+                    node.slow());
         });
     }
 

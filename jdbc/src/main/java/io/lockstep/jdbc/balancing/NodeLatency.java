@@ -9,9 +9,6 @@ import java.util.stream.IntStream;
 
 /** Estimates how long one node takes to answer a read. Thread-safe. See journal/replica-choice.md. */
 public final class NodeLatency {
-    /** A client chooses among this many replicas of a partition, which bounds its sockets in a large cluster. */
-    public static final int MAX_CANDIDATE_COUNT = 3;
-
     private static final int SMOOTHING_SAMPLE_COUNT = 8;
 
     /** An avoided node yields no samples, so its estimate decays until it is tried again. */

@@ -1,7 +1,9 @@
 package io.lockstep.protocol.audit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Address;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class AuditClient {
     /** Each timeout is one poll interval longer than the previous one, so they add up to 65 intervals. */
     private static final int MAX_CONSECUTIVE_TIMEOUTS = 10;
+
+    private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
     private final RpcEndpoint rpc;
     private final ClusterView cluster;
@@ -57,6 +61,16 @@ public final class AuditClient {
             attempt.cancel();
             requireNonNull(restart.get()).cancel();
         };
+    }
+
+    /** Runs {@code onDone} once {@code nodeId} has answered or timed out. */
+    public void pingNode(int nodeId, Runnable onDone) {
+        rpc.call(
+                Service.AUDIT.addressOn(nodeId),
+                new AuditMessage.Ping(),
+                PING_TIMEOUT_NANOS,
+                _ -> onDone.run(),
+                onDone);
     }
 
     public <T extends AuditMessage> Cancellable runJob(

@@ -17,6 +17,9 @@ public sealed interface AuditMessage extends Message {
 
     record CancelJob(long jobId) implements AuditMessage {}
 
+    /** Opens the connections between two nodes. The response is {@link Running}. */
+    record Ping() implements AuditMessage {}
+
     record Running() implements AuditMessage {}
 
     record Failed(SqlError error) implements AuditMessage {}

@@ -27,17 +27,20 @@ public final class AuditPlacement {
                 .toList();
     }
 
-    /** Returns the live projector nodes. The first one coordinates the continuous audit. */
-    public static List<Integer> listCoordinatorNodeIds(ClusterMetadata metadata) {
+    /**
+     * Returns the live view nodes. The first one coordinates the continuous audit. That costs a few messages per second
+     * for each replica, and a busy view node, unlike a projector, delays no other node.
+     */
+    public static List<Integer> listViewNodeIds(ClusterMetadata metadata) {
         return metadata.nodes().values().stream()
-                .filter(node -> node.isLive() && node.hasRole(Role.PROJECTOR))
+                .filter(node -> node.isLive() && node.hasRole(Role.VIEW))
                 .map(ClusterNode::nodeId)
                 .toList();
     }
 
     /** Returns the worker that coordinates an audit of {@code relationId} on demand, or null if there is none. */
     static @Nullable Address findCoordinator(ClusterMetadata metadata, int relationId) {
-        List<Integer> nodeIds = listCoordinatorNodeIds(metadata);
+        List<Integer> nodeIds = listViewNodeIds(metadata);
         int ordinal = Math.max(0, listRelationIds(metadata).indexOf(relationId));
         return nodeIds.isEmpty() ? null : getWorker(nodeIds.get(ordinal % nodeIds.size()), ordinal / nodeIds.size());
     }

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import io.lockstep.sql.catalog.Catalog;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The part of the controller's state that every node follows. Immutable; the maps iterate in key order.
@@ -31,12 +31,18 @@ public record ClusterMetadata(
     private static final long LARGE_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
     private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250);
 
+    /** For each cut a projector sends to every partition, and to both replicas of each if its twin is down. */
+    private static final long CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION = MILLISECONDS.toNanos(2);
+
     /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */
     public long getDefaultCutIntervalNanos() {
-        return Math.clamp(
-                nodes.size() * CUT_INTERVAL_NANOS_PER_NODE,
-                SMALL_CLUSTER_CUT_INTERVAL_NANOS,
-                LARGE_CLUSTER_CUT_INTERVAL_NANOS);
+        return scaleCutIntervalNanos(Math.max(
+                LARGE_CLUSTER_CUT_INTERVAL_NANOS,
+                settings.projectorPartitions() * CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION));
+    }
+
+    private long scaleCutIntervalNanos(long maxNanos) {
+        return Math.clamp(nodes.size() * CUT_INTERVAL_NANOS_PER_NODE, SMALL_CLUSTER_CUT_INTERVAL_NANOS, maxNanos);
     }
 
     /**
@@ -44,7 +50,7 @@ public record ClusterMetadata(
      * per node, whose rounds would otherwise carry one entry each. See journal/scale-out.md.
      */
     public long getMinimumRoundIntervalNanos() {
-        return (getDefaultCutIntervalNanos() - SMALL_CLUSTER_CUT_INTERVAL_NANOS) * 2 / 5;
+        return (scaleCutIntervalNanos(LARGE_CLUSTER_CUT_INTERVAL_NANOS) - SMALL_CLUSTER_CUT_INTERVAL_NANOS) * 2 / 5;
     }
 
     public int shardCount() {
@@ -61,6 +67,12 @@ public record ClusterMetadata(
     public boolean isLive(int nodeId) {
         ClusterNode node = nodes.get(nodeId);
         return node != null && node.isLive();
+    }
+
+    /** See {@link ClusterNode#isResponsive}. */
+    public boolean isResponsive(int nodeId) {
+        ClusterNode node = nodes.get(nodeId);
+        return node != null && node.isResponsive();
     }
 
     /** Returns the replicas of a projector partition, or none if the dataflow no longer exists. */
@@ -80,19 +92,17 @@ public record ClusterMetadata(
         return Iterables.concat(List.of(controller), shards);
     }
 
-    /** Returns the roles of which {@code nodeId} hosts a replica. A drain is complete when there are none. */
-    public Set<Role> listHostedRoles(int nodeId) {
-        Set<Role> roles = EnumSet.noneOf(Role.class);
+    /** Returns, by node id, the roles of which it hosts a replica. A drain is complete when there are none. */
+    public SetMultimap<Integer, Role> listHostedRoles() {
+        SetMultimap<Integer, Role> roles =
+                MultimapBuilder.hashKeys().enumSetValues(Role.class).build();
         for (GroupPlacement group : listGroups()) {
-            if (group.hostNodeIds().contains(nodeId)) {
-                roles.add(group.groupId() == GroupPlacement.CONTROLLER_GROUP_ID ? Role.CONTROLLER : Role.SHARD);
-            }
+            Role role = group.groupId() == GroupPlacement.CONTROLLER_GROUP_ID ? Role.CONTROLLER : Role.SHARD;
+            group.hostNodeIds().forEach(nodeId -> roles.put(nodeId, role));
         }
         for (Dataflow dataflow : dataflows.values()) {
             for (Role role : List.of(Role.PROJECTOR, Role.VIEW)) {
-                if (dataflow.getNodeIds(role).stream().anyMatch(nodeIds -> nodeIds.contains(nodeId))) {
-                    roles.add(role);
-                }
+                Iterables.concat(dataflow.getNodeIds(role)).forEach(nodeId -> roles.put(nodeId, role));
             }
         }
         return roles;

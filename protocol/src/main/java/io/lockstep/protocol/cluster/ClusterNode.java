@@ -5,8 +5,10 @@ package io.lockstep.protocol.cluster;
  *
  * @param incarnation a random number that identifies the node's current process
  * @param draining whether an operator has asked to move all replicas off the node
+ * @param slow whether the node responds much later than its peers, so that work which others can do should avoid it
  */
-public record ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
+public record ClusterNode(
+        NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining, boolean slow) {
     /** The failure detector's result. It is a routing hint on which safety never depends. */
     public enum Liveness {
         /** Sends heartbeats, and all its replicas have caught up. */
@@ -17,6 +19,10 @@ public record ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness 
         DOWN,
         /** Has been down for the dead-node timeout, so its replicas are replaced. */
         DEAD
+    }
+
+    public ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness liveness, boolean draining) {
+        this(descriptor, incarnation, liveness, draining, false);
     }
 
     public int nodeId() {
@@ -31,11 +37,24 @@ public record ClusterNode(NodeDescriptor descriptor, long incarnation, Liveness 
         return liveness == Liveness.UP || liveness == Liveness.RECOVERING;
     }
 
+    public boolean isUp() {
+        return liveness == Liveness.UP;
+    }
+
+    /** Returns whether the node is up and not slow. */
+    public boolean isResponsive() {
+        return isUp() && !slow;
+    }
+
     public ClusterNode withLiveness(Liveness value) {
-        return new ClusterNode(descriptor, incarnation, value, draining);
+        return new ClusterNode(descriptor, incarnation, value, draining, slow);
     }
 
     public ClusterNode withDraining(boolean value) {
-        return new ClusterNode(descriptor, incarnation, liveness, value);
+        return new ClusterNode(descriptor, incarnation, liveness, value, slow);
+    }
+
+    public ClusterNode withSlow(boolean value) {
+        return new ClusterNode(descriptor, incarnation, liveness, draining, value);
     }
 }

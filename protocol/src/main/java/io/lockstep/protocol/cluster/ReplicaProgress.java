@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsTotal an estimate of the final {@code rowsDone}
  * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
  *     report one, the controller rebuilds the dataflow under a new id.
+ * @param readCost the work of all reads that a view replica has served since it started, in rows
  */
 public record ReplicaProgress(
         long dataflowId,
@@ -21,6 +22,7 @@ public record ReplicaProgress(
         long checkpointCut,
         long rowsDone,
         long rowsTotal,
-        @Nullable String failure) {
+        @Nullable String failure,
+        long readCost) {
     public static final long NO_CUT = -1;
 }

@@ -3,7 +3,6 @@ package io.lockstep.protocol.stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.Service;
-import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
@@ -48,7 +47,7 @@ public final class StreamSubscriber {
         this.cluster = cluster;
         endpoint = network.bindEphemeral(lane, this::onMessage);
         producers = new ProducerSelector(
-                endpoint.address().nodeId(), endpoint.loop().random());
+                endpoint.address().nodeId(), cluster, endpoint.loop().random());
     }
 
     /**
@@ -95,12 +94,6 @@ public final class StreamSubscriber {
 
     long getLatestCut() {
         return cluster.latestCut().number();
-    }
-
-    /** Returns whether {@code nodeId} is another node that has not caught up, and so would pass its delays on. */
-    boolean isRecoveringPeer(int nodeId) {
-        ClusterNode node = cluster.metadata().nodes().get(nodeId);
-        return nodeId != endpoint.address().nodeId() && node != null && node.liveness() != ClusterNode.Liveness.UP;
     }
 
     /** Returns how many ticks ago {@code nodeId} last sent a frame of any stream. */

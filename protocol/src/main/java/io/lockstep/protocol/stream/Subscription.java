@@ -120,7 +120,7 @@ public final class Subscription {
         boolean shouldSubscribe = nodeId == producerNodeId
                 ? !status.isSubscribed()
                 : nodeId == choosePreferredProducer()
-                        && !subscriber.isRecoveringPeer(nodeId)
+                        && subscriber.producers().isUsable(nodeId)
                         && status.endPosition().compareTo(probedPosition) >= 0;
         if (confirmOutrun(nodeId, status) || endsStall || shouldSubscribe) {
             subscribeTo(nodeId);

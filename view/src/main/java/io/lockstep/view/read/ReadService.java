@@ -57,7 +57,11 @@ public final class ReadService implements LocalViews {
     @Nullable
     Page readPage(GuardedReader reader, ShapeReader.ReadableCut readable, ReadRequest request, ByteWriter output) {
         Page page = reader.read(readable.program(), readable.tables(), request, readable.cut(), output);
-        if (page != null && !reader.getLoadedBlocks().isEmpty()) {
+        if (page == null) {
+            return null;
+        }
+        readable.tables().recordRead(page.rowCount());
+        if (!reader.getLoadedBlocks().isEmpty()) {
             diskReadCounter.increment();
             if (page.next() == null) {
                 replicas.offerBlocks(reader.getLoadedBlocks());

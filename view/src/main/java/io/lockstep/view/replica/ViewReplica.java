@@ -27,9 +27,13 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -135,7 +139,15 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         long appliedCut =
                 running == null ? ReplicaProgress.NO_CUT : running.getTables().getPublishedCut();
         return new ReplicaProgress(
-                key.dataflowId(), Role.VIEW, key.partition(), appliedCut, reportedCheckpointCut, 0, 0, failure);
+                key.dataflowId(),
+                Role.VIEW,
+                key.partition(),
+                appliedCut,
+                reportedCheckpointCut,
+                0,
+                0,
+                failure,
+                running == null ? 0 : running.getTables().getReadCost());
     }
 
     /** Stops the reported checkpoint cut from advancing while a sibling copies this replica. */
@@ -243,14 +255,18 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private void copySibling() {
         ClusterMetadata metadata = context.cluster().metadata();
         Dataflow dataflow = metadata.dataflows().get(key.dataflowId());
-        List<Integer> siblingIds = dataflow == null
+        List<Integer> liveIds = dataflow == null
                 ? List.of()
                 : dataflow.viewNodeIds().get(key.partition()).stream()
                         .filter(nodeId -> nodeId != context.runtime().nodeId() && metadata.isLive(nodeId))
                         .toList();
-        if (siblingIds.isEmpty()) {
+        if (liveIds.isEmpty()) {
             return;
         }
+        // Many new replicas at once spread over the siblings, starting with those that are not copying themselves.
+        List<Integer> siblingIds = new ArrayList<>(liveIds);
+        Collections.shuffle(siblingIds, new SplittableRandom(context.runtime().nodeId()));
+        siblingIds.sort(Comparator.comparing(nodeId -> !metadata.isResponsive(nodeId)));
         isBusy = true;
         Address sibling = Service.VIEW.addressOn(siblingIds.get(Math.floorMod(copyAttemptCount++, siblingIds.size())));
         var target = new CheckpointTransfer.Writer(store.getBlocks());

@@ -10,11 +10,15 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 
 /** The tables of one replica, and the state that its writer publishes to readers. */
 public final class IndexTables {
     private static final int FIRST_LOOKUP_INDEX = 3;
+
+    /** Handling a request and finding its key cost about as much as encoding this many rows. */
+    private static final int ROWS_PER_READ = 20;
 
     /** Whether the replica answers reads. */
     public enum Availability {
@@ -32,6 +36,7 @@ public final class IndexTables {
     private final List<VersionedTable> tables;
     private final BlockSource blockSource;
     private final Set<DiskBlock> missingBlocks = new LinkedHashSet<>();
+    private final LongAdder readCost = new LongAdder();
     private volatile long publishedCut = -1;
     private volatile Retention retention;
     private volatile boolean mayHaveErrors;
@@ -117,6 +122,15 @@ public final class IndexTables {
 
     public Availability getAvailability() {
         return availability;
+    }
+
+    public void recordRead(int rowCount) {
+        readCost.add(ROWS_PER_READ + rowCount);
+    }
+
+    /** See {@link ReplicaProgress#readCost}. */
+    public long getReadCost() {
+        return readCost.sum();
     }
 
     // Only the writer calls the methods below.

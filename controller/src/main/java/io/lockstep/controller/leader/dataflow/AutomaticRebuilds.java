@@ -45,9 +45,8 @@ final class AutomaticRebuilds {
         ClusterMetadata metadata = draft.metadata().current();
         attemptsByDataflowId.keySet().retainAll(metadata.dataflows().keySet());
         long previousCount = upNodeCount;
-        upNodeCount = metadata.nodes().values().stream()
-                .filter(node -> node.liveness() == ClusterNode.Liveness.UP)
-                .count();
+        upNodeCount =
+                metadata.nodes().values().stream().filter(ClusterNode::isUp).count();
         if (upNodeCount > previousCount) {
             attemptsByDataflowId.replaceAll((_, attempt) -> new Attempt(attempt.buildId(), 0, attempt.isCancellable()));
         }

@@ -1,6 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
 import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.NodeTracker;
 import io.lockstep.controller.placement.PartitionPlanner;
 import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -23,14 +24,16 @@ import org.jspecify.annotations.Nullable;
 public final class DataflowPlacer {
     private final Draft draft;
     private final DataflowHealth health;
+    private final ReadLoadMonitor readLoads;
     private @Nullable LayoutInputs plannedInputs;
 
     private record LayoutInputs(
             ClusterSettings settings, Map<Integer, ClusterNode> nodes, List<LedgerRecord.Layout> layouts) {}
 
-    public DataflowPlacer(Draft draft, DataflowHealth health) {
+    public DataflowPlacer(Draft draft, NodeTracker nodes, DataflowHealth health) {
         this.draft = draft;
         this.health = health;
+        this.readLoads = new ReadLoadMonitor(draft, nodes);
     }
 
     /** Adds a hidden dataflow and returns its id. Throws 57P03, and changes nothing, if a role has no live node. */
@@ -49,6 +52,7 @@ public final class DataflowPlacer {
     /** Takes one step toward the target layout with every active dataflow. */
     void moveDataflows() {
         updateLayouts();
+        balanceReadLoad();
         for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
             draft.metadata()
                     .putDataflow(
@@ -65,10 +69,22 @@ public final class DataflowPlacer {
         }
         plannedInputs = inputs;
         for (Role role : DataflowHealth.ROLES) {
-            List<List<Integer>> layout = PartitionPlanner.planLayout(metadata, role, getLayout(role));
-            if (!layout.equals(getLayout(role))) {
-                draft.put(new LedgerRecord.Layout(role, layout));
-            }
+            setLayout(role, PartitionPlanner.planLayout(metadata, role, getLayout(role)));
+        }
+    }
+
+    private void balanceReadLoad() {
+        long[] loads = readLoads.pollLoads();
+        if (loads != null) {
+            setLayout(
+                    Role.VIEW,
+                    PartitionPlanner.moveViewReplica(draft.metadata().current(), getLayout(Role.VIEW), loads));
+        }
+    }
+
+    private void setLayout(Role role, List<List<Integer>> layout) {
+        if (!layout.equals(getLayout(role))) {
+            draft.put(new LedgerRecord.Layout(role, layout));
         }
     }
 

@@ -4,15 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import io.lockstep.protocol.Service;
-import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** Sends the pinned cuts of one event loop to the view nodes, and repeats them to renew the lease and to cover loss. */
 final class CutPins {
@@ -22,10 +22,10 @@ final class CutPins {
     private static final int REPEAT_COUNT = 5;
     private static final int TICKS_PER_RENEWAL = 10;
 
-    private record Pin(long cut, IntPredicate concernsNode, long startNanos) {}
+    private record Pin(long cut, Supplier<List<Integer>> nodeIds, long startNanos) {}
 
     private final Endpoint endpoint;
-    private final ClusterView cluster;
+
     private final Map<Long, Pin> pinsById = new LinkedHashMap<>();
     private List<Pin> sentPins = List.of();
 
@@ -34,14 +34,13 @@ final class CutPins {
     private int ticksSinceChange;
     private boolean isTickScheduled;
 
-    CutPins(Endpoint endpoint, ClusterView cluster) {
+    CutPins(Endpoint endpoint) {
         this.endpoint = endpoint;
-        this.cluster = cluster;
     }
 
-    Cancellable add(long cut, IntPredicate concernsNode) {
+    Cancellable add(long cut, Supplier<List<Integer>> nodeIds) {
         long pinId = ++lastPinId;
-        pinsById.put(pinId, new Pin(cut, concernsNode, endpoint.loop().nowNanos()));
+        pinsById.put(pinId, new Pin(cut, nodeIds, endpoint.loop().nowNanos()));
         scheduleTick();
         return () -> pinsById.remove(pinId);
     }
@@ -68,13 +67,9 @@ final class CutPins {
                 || (cuts.length > 0
                         && (ticksSinceChange < REPEAT_COUNT || ticksSinceChange % TICKS_PER_RENEWAL == 0))) {
             var message = new ViewMessage.PinCuts(++sequence, cuts);
-            cluster.metadata().nodes().forEach((nodeId, node) -> {
-                if (node.hasRole(Role.VIEW)
-                        && Iterables.any(
-                                currentAndReleased, pin -> pin.concernsNode().test(nodeId))) {
-                    endpoint.send(Service.VIEW.addressOn(nodeId), message);
-                }
-            });
+            Set<Integer> nodeIds = new TreeSet<>();
+            currentAndReleased.forEach(pin -> nodeIds.addAll(pin.nodeIds().get()));
+            nodeIds.forEach(nodeId -> endpoint.send(Service.VIEW.addressOn(nodeId), message));
         }
         if (!pinsById.isEmpty()) {
             scheduleTick();

@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** What the reads of one event loop have learned about the health and speed of view nodes. */
 final class ReplicaRouter {
     private static final long PENALTY_NANOS = SECONDS.toNanos(1);
+    private static final long UNAVAILABLE_NANOS = SECONDS.toNanos(10);
+
+    /** Lag is usually common to all replicas, so a search of all would add to an overload and find nothing. */
+    private static final int MAX_REMOTE_CANDIDATES = 3;
+
     private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(5);
     private static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
     /** A local replica that cannot answer at once usually waits for a cut that no other replica has either. */
@@ -29,6 +35,7 @@ final class ReplicaRouter {
     final EventLoop loop;
     private final int localNodeId;
     private final Map<Integer, Long> nodePenaltyDeadlines = new HashMap<>();
+    private final Map<Integer, Long> nodeUnavailableDeadlines = new HashMap<>();
     private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
     private long averageLatencyNanos;
 
@@ -39,19 +46,40 @@ final class ReplicaRouter {
         localNodeId = rpc.endpoint().address().nodeId();
     }
 
-    /** Returns the best of {@code nodeIds} that is not excluded: this node, or else a healthy one. A loop always
-     * prefers the same replicas, because every further peer costs it a TLS handshake and separate packets. */
+    /** Returns the best candidate among {@code nodeIds} that is not excluded: this node, or else a healthy one. */
     @Nullable
     Integer chooseNode(List<Integer> nodeIds, IntPredicate isExcluded) {
         Integer best = null;
-        int start = localNodeId + rpc.endpoint().address().lane();
-        for (int i = 0; i < nodeIds.size(); i++) {
-            Integer nodeId = nodeIds.get(Math.floorMod(start + i, nodeIds.size()));
+        for (Integer nodeId : listCandidates(nodeIds)) {
             if (!isExcluded.test(nodeId) && (best == null || getRank(nodeId) < getRank(best))) {
                 best = nodeId;
             }
         }
         return best;
+    }
+
+    /**
+     * Returns the replicas among {@code nodeIds} that this loop reads. They are always the same few, because every
+     * further peer costs it a TLS handshake and separate packets.
+     */
+    List<Integer> listCandidates(List<Integer> nodeIds) {
+        List<Integer> candidates = new ArrayList<>();
+        int start = localNodeId + rpc.endpoint().address().lane();
+        int usableCount = 0;
+        for (int i = 0; i < nodeIds.size(); i++) {
+            Integer nodeId = nodeIds.get(Math.floorMod(start + i, nodeIds.size()));
+            if (nodeId == localNodeId) {
+                candidates.add(nodeId);
+            } else if (usableCount < MAX_REMOTE_CANDIDATES) {
+                candidates.add(nodeId);
+                usableCount += isUsable(nodeId) ? 1 : 0;
+            }
+        }
+        return candidates;
+    }
+
+    private boolean isUsable(int nodeId) {
+        return cluster.metadata().isResponsive(nodeId) && !isInFuture(nodeUnavailableDeadlines.get(nodeId));
     }
 
     /** The delay grows with {@code pendingCallCount}, so that a late cut does not draw requests to every replica. */
@@ -68,6 +96,11 @@ final class ReplicaRouter {
 
     void penalize(int nodeId) {
         nodePenaltyDeadlines.put(nodeId, loop.nowNanos() + PENALTY_NANOS);
+    }
+
+    /** Makes one more replica a candidate, because {@code nodeId} is unreachable or has no data. */
+    void recordUnavailable(int nodeId) {
+        nodeUnavailableDeadlines.put(nodeId, loop.nowNanos() + UNAVAILABLE_NANOS);
     }
 
     /** Records that no replica of a dataflow is up to date, so that reads stop searching for one for a while. */
@@ -88,7 +121,7 @@ final class ReplicaRouter {
         if (node == null || !node.isLive()) {
             return 3;
         }
-        return node.liveness() != ClusterNode.Liveness.UP || isInFuture(nodePenaltyDeadlines.get(nodeId)) ? 2 : 1;
+        return !node.isResponsive() || isInFuture(nodePenaltyDeadlines.get(nodeId)) ? 2 : 1;
     }
 
     private boolean isInFuture(@Nullable Long deadlineNanos) {

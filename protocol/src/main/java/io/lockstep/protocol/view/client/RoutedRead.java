@@ -161,6 +161,9 @@ final class RoutedRead implements Cancellable {
         roundReasons.put(nodeId, reason);
         hasBehindReplica |= reason == Reason.BEHIND;
         router.penalize(nodeId);
+        if (reason == Reason.UNAVAILABLE) {
+            router.recordUnavailable(nodeId);
+        }
         advance();
     }
 

@@ -1,8 +1,10 @@
 package io.lockstep.protocol.view.client;
 
 import com.google.common.base.Suppliers;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
@@ -15,6 +17,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,7 @@ public final class RoutingViewClient implements ViewClient {
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
         router = new ReplicaRouter(rpc, cluster);
         sharedReads = new SharedReads(router);
-        pins = new CutPins(rpc.endpoint(), cluster);
+        pins = new CutPins(rpc.endpoint());
     }
 
     @Override
@@ -44,7 +47,12 @@ public final class RoutingViewClient implements ViewClient {
 
     @Override
     public Cancellable pinCut(long cut) {
-        return pins.add(cut, _ -> true);
+        return pins.add(
+                cut,
+                () -> router.cluster.metadata().nodes().values().stream()
+                        .filter(node -> node.hasRole(Role.VIEW))
+                        .map(ClusterNode::nodeId)
+                        .toList());
     }
 
     private final class RoutedShape implements PreparedRead {
@@ -80,10 +88,11 @@ public final class RoutingViewClient implements ViewClient {
 
         @Override
         public Cancellable pinCut(ReadRequest request) {
-            return pins.add(request.cut(), nodeId -> {
+            return pins.add(request.cut(), () -> {
                 Dataflow dataflow = router.cluster.metadata().dataflows().get(dataflowId);
-                return dataflow != null
-                        && dataflow.viewNodeIds().get(request.partition()).contains(nodeId);
+                return dataflow == null
+                        ? List.of()
+                        : router.listCandidates(dataflow.viewNodeIds().get(request.partition()));
             });
         }
 

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * exact at its cut, so any read whose minimum cut it reaches may use it; the age limit only bounds staleness.
  */
 final class SharedReads {
-    /** After one cut interval one read fetches a new result. The others keep using the old one up to this age. */
+    /** The first read after one cut interval starts a refresh. It waits for that only if the result has this age. */
+    private static final int BLOCKING_REFRESH_CUT_INTERVALS = 2;
+
+    /** During a refresh, other reads use the old result up to this age. */
     private static final int MAX_AGE_CUT_INTERVALS = 4;
 
     private static final long DEADLINE_TOLERANCE_NANOS = MILLISECONDS.toNanos(20);
@@ -56,11 +59,14 @@ final class SharedReads {
         }
         result.isHot = true;
         long ageNanos = router.loop.nowNanos() - result.receivedNanos;
-        if (ageNanos > getMaxAgeNanos() || (ageNanos > getRefreshAgeNanos() && !result.isRefreshing)) {
+        if (ageNanos > getRefreshAgeNanos() && !result.isRefreshing) {
             result.isRefreshing = true;
-            return null;
+            if (ageNanos > BLOCKING_REFRESH_CUT_INTERVALS * getRefreshAgeNanos()) {
+                return null;
+            }
+            startRead(query, getMaxAgeNanos());
         }
-        return result.page;
+        return ageNanos > getMaxAgeNanos() ? null : result.page;
     }
 
     Cancellable read(ViewQuery query, long timeoutNanos, ReadCallback callback) {
@@ -75,14 +81,18 @@ final class SharedReads {
         }
         CoalescedRead read = latestReads[slot];
         if (read == null || !read.canServe(query, router.loop.nowNanos() + timeoutNanos, DEADLINE_TOLERANCE_NANOS)) {
-            read = new CoalescedRead(router, query, timeoutNanos, page -> {
-                if (page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
-                    storeResult(new Result(query, page, router.loop.nowNanos()));
-                }
-            });
+            read = startRead(query, timeoutNanos);
             latestReads[slot] = read;
         }
         return read.join(callback);
+    }
+
+    private CoalescedRead startRead(ViewQuery query, long timeoutNanos) {
+        return new CoalescedRead(router, query, timeoutNanos, page -> {
+            if (page.next() == null && page.rows().length <= MAX_RESULT_BYTES) {
+                storeResult(new Result(query, page, router.loop.nowNanos()));
+            }
+        });
     }
 
     private void storeResult(Result result) {

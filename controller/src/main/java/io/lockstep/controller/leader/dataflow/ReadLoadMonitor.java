@@ -1,0 +1,81 @@
+package io.lockstep.controller.leader.dataflow;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.EvictingQueue;
+import io.lockstep.controller.feed.NodeStatus;
+import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.protocol.cluster.ReplicaProgress;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.view.ReplicaId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from the heartbeats how much each view partition is read. */
+final class ReadLoadMonitor {
+    private static final long SAMPLE_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+    /** Moving a replica copies a partition, so only a load that lasts for this many samples counts. */
+    private static final int SAMPLE_COUNT = 3;
+
+    private final Draft draft;
+    private final NodeTracker nodes;
+    private final Queue<long[]> samples = EvictingQueue.create(SAMPLE_COUNT);
+    private Map<ReplicaId, Long> previousCosts = Map.of();
+    private long lastSampleNanos;
+
+    ReadLoadMonitor(Draft draft, NodeTracker nodes) {
+        this.draft = draft;
+        this.nodes = nodes;
+        lastSampleNanos = draft.loop().nowNanos();
+    }
+
+    /** Returns the lasting {@link ReplicaProgress#readCost} per second of each partition, or null between samples. */
+    long @Nullable [] pollLoads() {
+        long elapsedNanos = draft.loop().nowNanos() - lastSampleNanos;
+        if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+            return null;
+        }
+        lastSampleNanos += elapsedNanos;
+        long[] latest = measureLoads(elapsedNanos / 1e9);
+        samples.removeIf(sample -> sample.length != latest.length);
+        samples.add(latest);
+        return samples.size() < SAMPLE_COUNT
+                ? null
+                : IntStream.range(0, latest.length)
+                        .mapToLong(this::findMinimumLoad)
+                        .toArray();
+    }
+
+    private long findMinimumLoad(int partition) {
+        return samples.stream().mapToLong(sample -> sample[partition]).min().orElseThrow();
+    }
+
+    private long[] measureLoads(double elapsedSeconds) {
+        long[] loads = new long[draft.metadata().current().settings().viewPartitions()];
+        Map<ReplicaId, Long> costs = collectCosts(loads.length);
+        // A restart resets the count of a replica.
+        costs.forEach((replica, cost) -> loads[replica.partition()] +=
+                (long) (Math.max(0, cost - previousCosts.getOrDefault(replica, cost)) / elapsedSeconds));
+        previousCosts = costs;
+        return loads;
+    }
+
+    private Map<ReplicaId, Long> collectCosts(int partitionCount) {
+        Map<ReplicaId, Long> costs = new HashMap<>();
+        for (int nodeId : draft.metadata().current().nodes().keySet()) {
+            NodeStatus status = nodes.findStatus(nodeId);
+            for (ReplicaProgress replica : status == null ? List.<ReplicaProgress>of() : status.replicas()) {
+                if (replica.role() == Role.VIEW && replica.partition() < partitionCount) {
+                    costs.put(new ReplicaId(replica.dataflowId(), replica.partition(), nodeId), replica.readCost());
+                }
+            }
+        }
+        return costs;
+    }
+}

@@ -1,0 +1,117 @@
+package io.lockstep.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.plan.Plans;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SkewTest {
+    @Test
+    void slowNodeLosesItsLeadershipsUntilItHasRecovered() {
+        ControllerCluster cluster = new ControllerCluster(1, 3);
+        int slowId = cluster.getLeaderId();
+
+        runWithSlowNodes(cluster, List.of(slowId));
+
+        assertThat(listSlowNodeIds(cluster)).containsExactly(slowId);
+        assertThat(cluster.getMetadata().listGroups()).noneMatch(group -> group.leaderId() == slowId);
+
+        cluster.simulation.runFor(Duration.ofMinutes(3));
+        assertThat(cluster.countLedShards(slowId)).isEqualTo(4);
+        assertThat(listSlowNodeIds(cluster)).isEmpty();
+    }
+
+    @Test
+    void neitherOnePauseNorACommonOverloadMakesANodeSlow() {
+        ControllerCluster cluster = new ControllerCluster(2, 3);
+        cluster.simulation.node(1).pauseFor(Duration.ofSeconds(2));
+        cluster.simulation.runFor(Duration.ofSeconds(4));
+        assertThat(listSlowNodeIds(cluster)).isEmpty();
+
+        runWithSlowNodes(cluster, List.of(0, 1, 2));
+        assertThat(listSlowNodeIds(cluster)).isEmpty();
+    }
+
+    @Test
+    void shardOfALostLeaderMovesToTheNodeThatLeadsNone() {
+        ControllerCluster cluster = new ControllerCluster(
+                3, 6, new ClusterSettings(2, 3, 1, 1, 1, 1, 300), id -> List.of(id < 3 ? Role.CONTROLLER : Role.SHARD));
+        for (int round = 0; round < 6; round++) {
+            cluster.simulation.runFor(Duration.ofSeconds(3));
+            int lostId = cluster.getMetadata().shards().get(round % 2).leaderId();
+            cluster.crashNode(lostId);
+            cluster.simulation.runFor(Duration.ofSeconds(6));
+
+            assertThat(cluster.getMetadata().shards())
+                    .extracting(GroupPlacement::leaderId)
+                    .doesNotHaveDuplicates();
+            cluster.startNode(lostId);
+        }
+    }
+
+    @Test
+    void busyViewPartitionTakesReplicasFromTheOthersAndKeepsThem() {
+        ControllerCluster cluster = startPartitionedViews();
+        cluster.readLoadByPartition = partition -> partition == 1 ? 1_000_000 : 300_000;
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(getViewLayout(cluster)).extracting(List::size).containsExactly(3, 9, 3, 3);
+        assertThat(Iterables.concat(getViewLayout(cluster))).doesNotHaveDuplicates();
+
+        cluster.readLoadByPartition = _ -> 0;
+        cluster.startNode(18);
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(getViewLayout(cluster)).extracting(List::size).containsExactly(4, 9, 3, 3);
+    }
+
+    @Test
+    void briefOrLightReadsMoveNoReplica() {
+        ControllerCluster cluster = startPartitionedViews();
+        List<List<Integer>> initial = getViewLayout(cluster);
+        cluster.readLoadByPartition = partition -> partition == 1 ? 10_000 : 0;
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        cluster.readLoadByPartition = partition -> partition == 1 ? 10_000_000 : 0;
+        cluster.simulation.runFor(Duration.ofSeconds(4));
+        cluster.readLoadByPartition = _ -> 0;
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(getViewLayout(cluster)).isEqualTo(initial);
+    }
+
+    private static ControllerCluster startPartitionedViews() {
+        ControllerCluster cluster = new ControllerCluster(
+                4,
+                18,
+                new ClusterSettings(2, 3, 4, ClusterSettings.AUTOMATIC, 1, 2, 300),
+                _ -> ControllerCluster.ALL_ROLES);
+        cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
+        return cluster;
+    }
+
+    private static List<List<Integer>> getViewLayout(ControllerCluster cluster) {
+        return Iterables.getOnlyElement(cluster.listDataflows(Dataflow.State.ACTIVE))
+                .viewNodeIds();
+    }
+
+    /** For 10 s, the nodes run for only 7 of every 37 ms. */
+    private static void runWithSlowNodes(ControllerCluster cluster, List<Integer> nodeIds) {
+        for (int i = 0; i < 270; i++) {
+            nodeIds.forEach(nodeId -> cluster.simulation.node(nodeId).pauseFor(Duration.ofMillis(30)));
+            cluster.simulation.runFor(Duration.ofMillis(37));
+        }
+    }
+
+    private static List<Integer> listSlowNodeIds(ControllerCluster cluster) {
+        return cluster.getMetadata().nodes().values().stream()
+                .filter(ClusterNode::slow)
+                .map(ClusterNode::nodeId)
+                .toList();
+    }
+}
