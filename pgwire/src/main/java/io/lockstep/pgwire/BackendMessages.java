@@ -109,7 +109,7 @@ public final class BackendMessages {
             out.writeShort(field.attributeNumber());
             out.writeInt(field.type().oid());
             out.writeShort(field.type().length());
-            out.writeInt(field.type().typmod());
+            out.writeInt(field.type().getPublicTypmod());
             out.writeShort(formats.isBinary(i) ? 1 : 0);
         }
         endMessage(out, start);

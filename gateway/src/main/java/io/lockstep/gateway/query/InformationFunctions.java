@@ -4,7 +4,10 @@ import com.google.common.base.Splitter;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
+import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.KeyCodec;
@@ -35,11 +38,7 @@ public final class InformationFunctions {
                 DateTimes.fromUnixMicros(session.lane().resources().startTimeMicros());
             case "lockstep.shard_of" -> (long) session.lane().shards().shardOf(KeyCodec.encodeValue(arguments[0]));
             case "has_table_privilege", "has_schema_privilege", "has_database_privilege" ->
-                Splitter.on(',')
-                        .trimResults()
-                        .splitToStream((String) arguments[arguments.length - 1])
-                        .map(InformationFunctions::parsePrivilege)
-                        .anyMatch(session::hasPrivilege);
+                hasPrivilege(session, name, arguments);
             default -> {
                 if (!SystemCatalog.hasFunction(name)) {
                     throw SqlException.unsupported("function " + name);
@@ -47,6 +46,23 @@ public final class InformationFunctions {
                 yield new SystemCatalog(session.transaction().getCatalog()).callFunction(name, arguments);
             }
         };
+    }
+
+    /** {@code arguments} are an optional user, an object, and a list of alternative privileges. */
+    private static boolean hasPrivilege(Session session, String function, Object[] arguments) {
+        Catalog catalog = session.transaction().getCatalog();
+        User user = arguments.length == 3 ? catalog.findUser((String) arguments[0]) : null;
+        if (arguments.length == 3 && user == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + arguments[0] + "\" does not exist");
+        }
+        if (function.equals("has_table_privilege") && arguments[arguments.length - 2] instanceof String relationName) {
+            var _ = new SystemCatalog(catalog).callFunction("regclassin", new Object[] {relationName});
+        }
+        return Splitter.on(',')
+                .trimResults()
+                .splitToStream((String) arguments[arguments.length - 1])
+                .map(InformationFunctions::parsePrivilege)
+                .anyMatch(user == null ? session::hasPrivilege : user.privilege()::includes);
     }
 
     private static Privilege parsePrivilege(String name) {

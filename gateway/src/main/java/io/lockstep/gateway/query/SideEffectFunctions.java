@@ -111,9 +111,11 @@ final class SideEffectFunctions {
         }
         boolean isCalled = arguments.length < 3 || (boolean) arguments[2];
         long distance = LongMath.saturatedSubtract(value, sequence.start());
-        long callCount = isCalled
-                ? LongMath.saturatedAdd(Math.floorDiv(distance, sequence.increment()), 1)
-                : Math.ceilDiv(distance, sequence.increment());
+        if (distance % sequence.increment() != 0) {
+            throw SqlException.unsupported("setval to a value other than START plus a multiple of INCREMENT")
+                    .withHint("The next such value is " + (value - Math.ceilMod(distance, sequence.increment())) + ".");
+        }
+        long callCount = LongMath.saturatedAdd(distance / sequence.increment(), isCalled ? 1 : 0);
         return publishSequence(session, sequence)
                 .thenCompose(_ -> session.<Void>call((onDone, onError) -> session.lane()
                         .controller()

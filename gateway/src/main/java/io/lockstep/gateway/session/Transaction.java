@@ -114,6 +114,7 @@ public final class Transaction {
             session.sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         isInBlock = true;
+        var _ = getTimestamp(); // now() is the time of BEGIN, not of its first call.
         isolation.setModes(modes);
     }
 

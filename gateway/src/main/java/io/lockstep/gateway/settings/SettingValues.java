@@ -123,6 +123,6 @@ final class SettingValues {
     static ZoneId parseTimeZone(String value) {
         return HOURS_EAST.matcher(value).matches()
                 ? ZoneOffset.ofHours(Integer.parseInt(value))
-                : TimeZones.parse(value);
+                : TimeZones.parseSetting(value);
     }
 }

@@ -90,7 +90,11 @@ final class CallBinder {
                 List.of(),
                 resolved.type());
         if (call.isDistinct()) {
-            KeyTypes.requireCanonical(Lists.transform(arguments, Expression::type), "a DISTINCT aggregate");
+            KeyTypes.requireCanonical(
+                    Lists.transform(
+                            function == AggregateFunction.JSONB_AGG ? arguments : resolved.arguments(),
+                            Expression::type),
+                    "a DISTINCT aggregate");
         }
         DerivedColumns.Ordering order = bindOrdering(call.order());
         List<Expression> operands = Stream.of(bound.arguments(), List.of(bound.filter()), order.values())

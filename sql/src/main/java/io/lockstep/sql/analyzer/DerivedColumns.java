@@ -97,7 +97,7 @@ final class DerivedColumns {
             }
         }
         groupKeys = keys;
-        plan = Plans.addFilter(new Plan.Aggregate(plan, keys, calls), Expressions.splitConjuncts(resolve(having)));
+        plan = Plans.addFilter(KeyTypes.groupRows(plan, keys, calls), Expressions.splitConjuncts(resolve(having)));
     }
 
     /** Returns the plan that computes {@code outputs}. */

@@ -16,8 +16,10 @@ import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ final class FromBinder {
     private final Analysis analysis;
     private final Scope scope;
     private final Set<String> qualifiers = new HashSet<>();
+
+    /** The fields of the items bound so far, whose names hide those of an enclosing query from a function's arguments. */
+    private final List<Scope.Field> precedingFields = new ArrayList<>();
 
     FromBinder(Analysis analysis, Scope scope) {
         this.analysis = analysis;
@@ -97,13 +102,31 @@ final class FromBinder {
                     SqlState.DUPLICATE_ALIAS, "table name \"" + qualifier + "\" specified more than once");
         }
         analysis.getRelationAliases().addAll(qualifiers);
-        return new Source(
-                query.plan(),
-                Scope.createFields(
-                        qualifier,
-                        query.withColumnNames(alias == null ? List.of() : alias.columnNames())
-                                .columns(),
-                        0));
+        List<Scope.Field> fields = Scope.createFields(
+                qualifier,
+                query.withColumnNames(alias == null ? List.of() : alias.columnNames())
+                        .columns(),
+                0);
+        precedingFields.addAll(fields);
+        return new Source(query.plan(), fields);
+    }
+
+    /** Refuses arguments that read an earlier item other than those of {@code input}, which are the latest ones. */
+    private void rejectLateralReference(Source input, Term.Call call) {
+        int inputWidth = input.plan().types().size();
+        List<Scope.Field> otherFields = precedingFields.stream()
+                .filter(field ->
+                        input.fields().stream().noneMatch(own -> Objects.equals(own.qualifier(), field.qualifier())))
+                .map(field -> field.shiftColumns(inputWidth))
+                .toList();
+        TermBinder terms =
+                new TermBinder(analysis, scope.withFields(concat(input.fields(), otherFields)), "functions in FROM");
+        if (Expressions.addReferencedColumns(new BitSet(), terms.bindAll(call.arguments()))
+                        .length()
+                > inputWidth) {
+            throw SqlException.unsupported(
+                    "a lateral reference of " + call.name() + " in an outer, USING or nested join");
+        }
     }
 
     /** Joins each row of {@code input}, whose columns the arguments may read, with the function's rows. */
@@ -116,6 +139,7 @@ final class FromBinder {
                 && SystemCatalog.findColumns(recordSet.toString()) != null) {
             return createSource(analysis.getRelations().scanRelation(recordSet), function.alias(), call.name());
         }
+        rejectLateralReference(input, call);
         Expression value = new TermBinder(analysis, scope.withFields(input.fields()), "functions in FROM")
                 .getCalls()
                 .bindPlainCall(call);
@@ -125,13 +149,20 @@ final class FromBinder {
         String name = function.alias() == null
                 ? call.getUnqualifiedName()
                 : function.alias().name();
-        ResultColumn element = ResultColumn.of(name, array.type().elementType());
+        ResultColumn element = ResultColumn.of(
+                call.name().startsWith("jsonb_array_elements") ? "value" : name,
+                array.type().elementType());
         List<ResultColumn> columns = function.hasOrdinality()
                 ? List.of(element, ResultColumn.of("ordinality", SqlType.BIGINT))
                 : List.of(element);
         Source rows =
                 createSource(new BoundQuery(new Plan.Unnest(input.plan(), array), columns), function.alias(), name);
-        return new Source(rows.plan(), concat(input.fields(), placeAfter(rows, input)));
+        List<Scope.Field> fields = placeAfter(rows, input);
+        return new Source(
+                rows.plan(),
+                concat(
+                        input.fields(),
+                        fields.size() == 1 ? List.of(fields.getFirst().asWholeRow()) : fields));
     }
 
     private Source bindJoin(FromItem.Joined join) {

@@ -97,7 +97,11 @@ final class InsertBinder {
                 .bind(
                         insert.source(),
                         index -> index < columns.size()
-                                ? table.columns().get(columns.get(index)).type().withoutTypmod()
+                                ? table.columns()
+                                        .get(columns.get(index))
+                                        .type()
+                                        .withoutTypmod()
+                                        .withPadding()
                                 : SqlType.TEXT);
         checkWidth(insert, query.columns().size(), columns);
         return Optimizer.optimize(query.mapOutputs((output, index) ->

@@ -145,11 +145,11 @@ final class QueryBinder {
                         left.columns().get(i).name(), pairs.get(i).getFirst().type()))
                 .toList();
         if (!operation.isAll()) {
-            KeyTypes.requireCanonical(leftPlan.types(), operation.operator().name());
+            KeyTypes.requireGroupable(leftPlan.types(), operation.operator().name());
         }
         if (operation.operator() == QuerySyntax.SetOperator.UNION) {
             Plan union = new Plan.UnionAll(List.of(leftPlan, rightPlan));
-            return new BoundQuery(operation.isAll() ? union : new Plan.Distinct(union), columns);
+            return new BoundQuery(operation.isAll() ? union : KeyTypes.removeDuplicates(union), columns);
         }
         if (operation.isAll()) {
             throw SqlException.unsupported(operation.operator() + " ALL");
@@ -178,7 +178,7 @@ final class QueryBinder {
                 Expressions.TRUE,
                 List.of(),
                 SqlType.BIGINT);
-        Plan grouped = new Plan.Aggregate(
+        Plan grouped = KeyTypes.groupRows(
                 new Plan.UnionAll(List.of(tagDistinctRows(left, 1), tagDistinctRows(right, 2))),
                 columns,
                 List.of(tagSum));
@@ -192,6 +192,6 @@ final class QueryBinder {
     private static Plan tagDistinctRows(Plan input, long tag) {
         List<Expression> outputs = new ArrayList<>(Plans.getColumnReferences(input));
         outputs.add(new Expression.Literal(tag, SqlType.INTEGER));
-        return new Plan.Project(new Plan.Distinct(input), outputs);
+        return new Plan.Project(KeyTypes.removeDuplicates(input), outputs);
     }
 }

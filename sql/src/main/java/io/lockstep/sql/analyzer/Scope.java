@@ -25,15 +25,33 @@ record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, 
      * A named value over the input row.
      *
      * @param needsQualifier whether USING has replaced the column for unqualified names and {@code *}
+     * @param isWholeRow whether the qualifier alone also names the value, as it does for the only column of a function
      */
-    record Field(@Nullable String qualifier, ResultColumn column, Expression value, boolean needsQualifier) {
+    record Field(
+            @Nullable String qualifier,
+            ResultColumn column,
+            Expression value,
+            boolean needsQualifier,
+            boolean isWholeRow) {
+        Field(@Nullable String qualifier, ResultColumn column, Expression value, boolean needsQualifier) {
+            this(qualifier, column, value, needsQualifier, false);
+        }
+
+        Field asWholeRow() {
+            return new Field(qualifier, column, value, needsQualifier, true);
+        }
+
         boolean isVisibleAs(@Nullable String requestedQualifier) {
             return requestedQualifier == null ? !needsQualifier : requestedQualifier.equals(qualifier);
         }
 
         Field shiftColumns(int offset) {
             return new Field(
-                    qualifier, column, Expressions.remapColumns(value, index -> index + offset), needsQualifier);
+                    qualifier,
+                    column,
+                    Expressions.remapColumns(value, index -> index + offset),
+                    needsQualifier,
+                    isWholeRow);
         }
     }
 
@@ -83,6 +101,11 @@ record Scope(List<Field> fields, @Nullable Correlation correlation, Map<String, 
         Field field = findLocalColumn(name);
         if (field != null) {
             return field;
+        }
+        for (Field candidate : fields) {
+            if (candidate.isWholeRow() && name.qualifier() == null && candidate.isVisibleAs(name.name())) {
+                return candidate;
+            }
         }
         boolean hasRelation = name.qualifier() != null
                 && fields.stream().anyMatch(candidate -> candidate.isVisibleAs(name.qualifier()));

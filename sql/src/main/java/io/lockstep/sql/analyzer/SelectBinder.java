@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
@@ -62,13 +63,14 @@ final class SelectBinder {
         if (!distinctColumns.isEmpty()) {
             plan = keepFirstRows(plan, distinctColumns, order);
         } else if (select.isDistinct()) {
-            KeyTypes.requireCanonical(plan.types(), "DISTINCT");
-            if (outputs.size() > visibleCount) {
+            KeyTypes.requireGroupable(plan.types(), "DISTINCT");
+            if (!Lists.transform(selectList.values(), Expressions::trimPadding)
+                    .containsAll(outputs.subList(visibleCount, outputs.size()))) {
                 throw new SqlException(
                         SqlState.INVALID_COLUMN_REFERENCE,
                         "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
             }
-            plan = new Plan.Distinct(plan);
+            plan = KeyTypes.removeDuplicates(plan);
         }
         if (!order.isEmpty()) {
             plan = new Plan.Sort(plan, order);
@@ -96,6 +98,9 @@ final class SelectBinder {
         int index = findSelectedIndex(term, clause);
         Expression value = KeyTypes.toSortValue(
                 analysis.getFactory(), index >= 0 ? outputs.get(index) : terms.bindStandalone(term), clause);
+        if (index >= 0 && Expressions.isVolatile(value)) {
+            return index; // An equal expression elsewhere in the select list has another value.
+        }
         if (!outputs.contains(value)) {
             outputs.add(value);
         }
@@ -151,7 +156,7 @@ final class SelectBinder {
                     SqlState.GROUPING_ERROR,
                     "aggregate, window and set-returning functions are not allowed in GROUP BY");
         }
-        KeyTypes.requireCanonical(List.of(key.type()), "GROUP BY");
+        KeyTypes.requireGroupable(List.of(key.type()), "GROUP BY");
         return key;
     }
 

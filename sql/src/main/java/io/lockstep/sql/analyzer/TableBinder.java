@@ -154,7 +154,27 @@ final class TableBinder {
                     .withHint("Add a new column, fill it with UPDATE, and drop the old one.");
         }
 
-        draft.updateColumn(ordinal, column -> column.withType(type));
+        TableColumn widened = draft.columns.get(ordinal).withType(type);
+        Expression defaultValue = widened.defaultValue();
+        while (defaultValue instanceof Expression.Cast cast && !cast.isExplicit()) {
+            defaultValue = cast.operand();
+        }
+        draft.columns.set(
+                ordinal,
+                defaultValue == null
+                        ? widened
+                        : widened.withDefault(convertDefault(defaultValue, widened), widened.identity()));
+    }
+
+    /** As in PostgreSQL, the column's length or scale applies when the default is used. */
+    private Expression convertDefault(Expression value, TableColumn column) {
+        SqlType type = column.type();
+        return type.typmod() < 0
+                ? WriteTarget.coerceToColumn(analysis, value, column)
+                : new Expression.Cast(
+                        WriteTarget.coerceToColumn(analysis, value, column.withType(type.withoutTypmod())),
+                        type,
+                        false);
     }
 
     private List<View> findViewsOfColumn(int ordinal) {
@@ -182,14 +202,9 @@ final class TableBinder {
                 || !Expressions.getReferencedColumns(value).isEmpty()) {
             throw SqlException.unsupported("a subquery or column reference in a DEFAULT expression");
         }
-        // As in PostgreSQL, the column's length or scale applies when the default is used.
-        Expression unconstrained = WriteTarget.coerceToColumn(
-                analysis, value, column.withType(column.type().withoutTypmod()));
-        Expression assigned =
-                column.type().typmod() < 0 ? unconstrained : new Expression.Cast(unconstrained, column.type(), false);
         // A sequence is stored by id, so that the default survives its renaming and prevents its removal.
         return Expressions.rewrite(
-                assigned,
+                convertDefault(value, column),
                 node -> node instanceof Expression.Cast cast
                                 && cast.type().is(TypeKind.REGCLASS)
                                 && cast.operand() instanceof Expression.Literal(String name, SqlType _)

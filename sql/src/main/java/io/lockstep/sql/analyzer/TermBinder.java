@@ -1,5 +1,7 @@
 package io.lockstep.sql.analyzer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -90,11 +92,7 @@ final class TermBinder {
                         bind(quantified.left()),
                         bind(quantified.candidates()),
                         quantified.isAll());
-            case Term.Case node ->
-                factory.createCase(
-                        bindAll(node.conditions()),
-                        bindAll(node.results()),
-                        node.otherwise() == null ? null : bind(node.otherwise()));
+            case Term.Case node -> bindCase(node);
             case Term.Cast(Term.ArrayValue array, SqlType type)
             when type.isArray() ->
                 new Expression.ArrayConstructor(
@@ -114,6 +112,21 @@ final class TermBinder {
                 throw SqlException.unsupported(
                         "a row value in " + clause + ", other than in a comparison with row constructors,");
         };
+    }
+
+    private Expression bindCase(Term.Case node) {
+        Expression operand = node.operand() == null ? null : bind(node.operand());
+        boolean repeatsOperand = operand != null && !Expressions.isVolatile(operand);
+        List<Expression> conditions = bindAll(
+                repeatsOperand
+                        ? Lists.transform(
+                                node.conditions(), value -> new Term.Infix("=", requireNonNull(node.operand()), value))
+                        : node.conditions());
+        List<Expression> results = bindAll(node.results());
+        Expression otherwise = node.otherwise() == null ? null : bind(node.otherwise());
+        return operand == null || repeatsOperand
+                ? factory.createCase(conditions, results, otherwise)
+                : factory.createSimpleCase(operand, conditions, results, otherwise);
     }
 
     /** Adds the implied IN list of the first field, which an access path can use. */

@@ -1,10 +1,14 @@
 package io.lockstep.sql.expression;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.OverloadResolver;
 import io.lockstep.sql.function.ScalarFunction;
+import io.lockstep.sql.function.UnsupportedFunctions;
+import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;
@@ -13,6 +17,10 @@ import java.util.stream.IntStream;
 
 /** Resolves calls to registered overloads. It first rewrites variadic and polymorphic calls to fixed signatures. */
 final class CallResolver {
+    /** These compare their {@code bpchar} arguments, and so ignore trailing spaces. All other functions see them. */
+    private static final ImmutableSet<String> COMPARING_FUNCTIONS =
+            Identifiers.splitWords("@> <@ && array_position lockstep.shard_of");
+
     private final TypeCoercer coercer;
 
     CallResolver(TypeCoercer coercer) {
@@ -22,6 +30,9 @@ final class CallResolver {
     Expression resolveFunction(String name, List<Expression> arguments) {
         if (name.equals("pg_typeof") && arguments.size() == 1) {
             return new Expression.Literal((long) arguments.getFirst().type().oid(), SqlType.REGTYPE);
+        }
+        if (name.equals("date") && arguments.size() == 1) {
+            return coercer.coerce(arguments.getFirst(), SqlType.DATE, CastContext.EXPLICIT);
         }
         return resolveOverload(name, arguments.isEmpty() ? arguments : rewriteArguments(name, arguments), false);
     }
@@ -94,17 +105,21 @@ final class CallResolver {
                 .map(argument -> argument.type().isUnknown()
                         ? argument
                         : coercer.coerceImplicitly(
-                                argument, argument.type().category() == 'A' ? common.arrayType() : common))
+                                argument,
+                                (argument.type().category() == 'A' ? common.arrayType() : common).withPadding()))
                 .toList();
     }
 
-    /** Converts by the types' output functions, which differ from the cast to text only for boolean. */
+    /** Converts by the types' output functions, which differ from the cast to text only for boolean and bpchar. */
     private Expression createTextArray(List<Expression> values) {
         return new Expression.ArrayConstructor(
                 values.stream()
                         .map(value -> value.type().is(TypeKind.BOOLEAN)
                                 ? resolveOverload("boolout", List.of(value), false)
-                                : coercer.coerce(value, SqlType.TEXT, CastContext.EXPLICIT))
+                                : coercer.coerce(
+                                        value,
+                                        value.type().is(TypeKind.BPCHAR) ? SqlType.PADDED_BPCHAR : SqlType.TEXT,
+                                        CastContext.EXPLICIT))
                         .toList(),
                 SqlType.TEXT.arrayType());
     }
@@ -116,22 +131,31 @@ final class CallResolver {
             throw createResolutionError(name, types, isOperator, !best.isEmpty());
         }
         ScalarFunction function = best.getFirst();
+        if (name.equals("array_remove") && function.resultType().kind() == TypeKind.BPCHAR) {
+            throw SqlException.unsupported("array_remove on character[]").withHint("Cast the array to text[].");
+        }
+        List<SqlType> parameterTypes = COMPARING_FUNCTIONS.contains(name)
+                ? function.parameterTypes()
+                : Lists.transform(function.parameterTypes(), SqlType::withPadding);
         List<Expression> converted = IntStream.range(0, arguments.size())
-                .mapToObj(i -> coercer.coerceImplicitly(
-                        arguments.get(i), function.parameterTypes().get(i)))
+                .mapToObj(i -> coercer.coerceImplicitly(arguments.get(i), parameterTypes.get(i)))
                 .toList();
-        return new Expression.Call(function.getSignature(), converted, function.resultType());
+        return new Expression.Call(
+                function.getSignature(), converted, function.resultType().withPadding());
     }
 
     static SqlException createResolutionError(
             String name, List<SqlType> types, boolean isOperator, boolean isAmbiguous) {
         List<String> typeNames =
                 types.stream().map(type -> type.withoutTypmod().toString()).toList();
+        String call = isOperator
+                ? (types.size() == 2 ? typeNames.getFirst() + " " : "") + name + " " + typeNames.getLast()
+                : name + "(" + String.join(", ", typeNames) + ")";
+        if (!isAmbiguous && UnsupportedFunctions.contains(name, types)) {
+            return SqlException.unsupported((isOperator ? "operator " : "function ") + call);
+        }
         String problem = isAmbiguous ? "is not unique" : "does not exist";
-        String message = isOperator
-                ? "operator " + problem + ": " + (types.size() == 2 ? typeNames.getFirst() + " " : "") + name + " "
-                        + typeNames.getLast()
-                : "function " + name + "(" + String.join(", ", typeNames) + ") " + problem;
+        String message = isOperator ? "operator " + problem + ": " + call : "function " + call + " " + problem;
         return new SqlException(isAmbiguous ? SqlState.AMBIGUOUS_FUNCTION : SqlState.UNDEFINED_FUNCTION, message)
                 .withHint("Cast the arguments explicitly, or see docs/functions.md for the supported signatures.");
     }

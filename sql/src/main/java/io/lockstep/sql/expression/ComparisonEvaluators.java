@@ -22,6 +22,20 @@ final class ComparisonEvaluators {
         };
     }
 
+    static Evaluator selectByEquality(
+            SqlType type, Evaluator operand, Evaluator[] candidates, Evaluator[] results, Evaluator otherwise) {
+        return (row, context) -> {
+            Object value = operand.evaluate(row, context);
+            for (int i = 0; i < candidates.length; i++) {
+                Object candidate = candidates[i].evaluate(row, context);
+                if (value != null && candidate != null && compare(value, candidate, type.hasCanonicalValues()) == 0) {
+                    return results[i].evaluate(row, context);
+                }
+            }
+            return otherwise.evaluate(row, context);
+        };
+    }
+
     static Evaluator compareRows(ComparisonOperator operator, Evaluator[] left, Evaluator[] right) {
         return (row, context) -> {
             int order = 0;

@@ -106,6 +106,15 @@ public sealed interface Expression {
     record Case(List<Expression> conditions, List<Expression> results, Expression otherwise, SqlType type)
             implements Expression {}
 
+    /** The result at the index of the first candidate that equals {@code operand}, which is evaluated once. */
+    record SimpleCase(Expression operand, List<Expression> candidates, List<Expression> results, Expression otherwise)
+            implements Expression {
+        @Override
+        public SqlType type() {
+            return otherwise.type();
+        }
+    }
+
     /** The first operand that is not null. */
     record Coalesce(List<Expression> operands, SqlType type) implements Expression {}
 

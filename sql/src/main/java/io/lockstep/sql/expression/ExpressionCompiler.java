@@ -70,6 +70,13 @@ public final class ExpressionCompiler {
                 yield (row, context) -> operand.evaluate(row, context) == null;
             }
             case Expression.Case node -> compileCase(node);
+            case Expression.SimpleCase node ->
+                ComparisonEvaluators.selectByEquality(
+                        node.operand().type(),
+                        createEvaluator(node.operand()),
+                        createEvaluators(node.candidates()),
+                        createEvaluators(node.results()),
+                        createEvaluator(node.otherwise()));
             case Expression.Coalesce node -> compileCoalesce(node);
             case Expression.ArrayConstructor node -> compileArray(node);
             case Expression.Subquery _, Expression.OuterReference _ -> subqueryCompiler.apply(expression);

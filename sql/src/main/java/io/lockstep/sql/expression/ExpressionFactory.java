@@ -57,13 +57,27 @@ public final class ExpressionFactory {
             return createCoalesce(arguments);
         }
         if (name.equals("nullif") && arguments.size() == 2) {
-            Expression.Comparison equality =
-                    createComparison(ComparisonOperator.EQUAL, arguments.getFirst(), arguments.getLast());
-            SqlType type = equality.left().type();
-            return new Expression.Case(
-                    List.of(equality), List.of(new Expression.Literal(null, type)), equality.left(), type);
+            return createNullIf(arguments.getFirst(), arguments.getLast());
         }
         return calls.resolveFunction(name, arguments);
+    }
+
+    private Expression createNullIf(Expression left, Expression right) {
+        SqlType compared = getComparisonType(ComparisonOperator.EQUAL, left.type(), right.type());
+        boolean isText = compared.is(TypeKind.TEXT) || compared.is(TypeKind.VARCHAR);
+        Expression value = isText
+                ? coercer.coerceImplicitly(left, SqlType.TEXT)
+                : left.type().isPadded() ? left : coercer.coerceForComparison(left, compared);
+        if (Expressions.isVolatile(value)) {
+            // This form evaluates the value only once.
+            Expression remainder = createCall("array_remove", List.of(createArray(List.of(value)), right));
+            return createOperator("[]", remainder, new Expression.Literal(1L, SqlType.INTEGER));
+        }
+        return new Expression.Case(
+                List.of(createComparison(ComparisonOperator.EQUAL, value, right)),
+                List.of(new Expression.Literal(null, value.type())),
+                value,
+                value.type());
     }
 
     /** Resolves an infix operator. LIKE is {@code ~~}, ILIKE {@code ~~*}, and a subscript {@code []}. */
@@ -86,6 +100,13 @@ public final class ExpressionFactory {
 
     public Expression createIsDistinct(Expression left, Expression right) {
         Expression.Comparison differs = createComparison(ComparisonOperator.NOT_EQUAL, left, right);
+        if (Expressions.isVolatile(differs)) {
+            // Arrays compare nulls as equal, and this form evaluates each operand only once.
+            return createComparison(
+                    ComparisonOperator.NOT_EQUAL,
+                    createArray(List.of(differs.left())),
+                    createArray(List.of(differs.right())));
+        }
         Expression nullnessDiffers = new Expression.Comparison(
                 ComparisonOperator.NOT_EQUAL,
                 new Expression.IsNull(differs.left()),
@@ -107,9 +128,18 @@ public final class ExpressionFactory {
             default ->
                 new Expression.RowComparison(
                         operator,
-                        pairs.stream().map(Expression.Comparison::left).toList(),
-                        pairs.stream().map(Expression.Comparison::right).toList());
+                        pairs.stream().map(pair -> createSortValue(pair.left())).toList(),
+                        pairs.stream()
+                                .map(pair -> createSortValue(pair.right()))
+                                .toList());
         };
+    }
+
+    /** Returns an expression that is identical for equal intervals and for equal {@code bpchar} values, in their order. */
+    public Expression createSortValue(Expression value) {
+        return value.type().is(TypeKind.INTERVAL)
+                ? createCall("lockstep.interval_microseconds", List.of(value))
+                : Expressions.trimPadding(value);
     }
 
     /** Returns {@code left symbol ANY (array)}, or ALL if {@code isAll}. */
@@ -151,10 +181,7 @@ public final class ExpressionFactory {
     /** Returns a searched CASE. {@code otherwise} is null if there is no ELSE. */
     public Expression createCase(
             List<Expression> conditions, List<Expression> results, @Nullable Expression otherwise) {
-        // ELSE comes first because it has priority in the choice of the common type.
-        List<Expression> branches = new ArrayList<>(results);
-        branches.addFirst(otherwise != null ? otherwise : new Expression.Literal(null, SqlType.UNKNOWN));
-        List<Expression> unified = unify(branches, "CASE");
+        List<Expression> unified = unifyBranches(results, otherwise);
         return new Expression.Case(
                 conditions.stream()
                         .map(condition -> coercer.coerceImplicitly(condition, SqlType.BOOLEAN))
@@ -162,6 +189,29 @@ public final class ExpressionFactory {
                 List.copyOf(unified.subList(1, unified.size())),
                 unified.getFirst(),
                 unified.getFirst().type());
+    }
+
+    /** Returns {@code CASE operand WHEN candidate THEN result ...}, which evaluates {@code operand} once. */
+    public Expression createSimpleCase(
+            Expression operand, List<Expression> candidates, List<Expression> results, @Nullable Expression otherwise) {
+        SqlType type = candidates.stream()
+                .map(Expression::type)
+                .reduce(operand.type(), (left, right) -> getComparisonType(ComparisonOperator.EQUAL, left, right));
+        List<Expression> unified = unifyBranches(results, otherwise);
+        return new Expression.SimpleCase(
+                coercer.coerceForComparison(operand, type),
+                candidates.stream()
+                        .map(candidate -> coercer.coerceForComparison(candidate, type))
+                        .toList(),
+                List.copyOf(unified.subList(1, unified.size())),
+                unified.getFirst());
+    }
+
+    /** ELSE comes first because it has priority in the choice of the common type. */
+    private List<Expression> unifyBranches(List<Expression> results, @Nullable Expression otherwise) {
+        List<Expression> branches = new ArrayList<>(results);
+        branches.addFirst(otherwise != null ? otherwise : new Expression.Literal(null, SqlType.UNKNOWN));
+        return unify(branches, "CASE");
     }
 
     public Expression createCoalesce(List<Expression> operands) {
@@ -189,7 +239,13 @@ public final class ExpressionFactory {
                     false);
         }
         return new ResolvedAggregate(
-                function == AggregateFunction.JSONB_AGG ? List.of(createCall("to_jsonb", typed)) : typed, type);
+                switch (function) {
+                    case JSONB_AGG -> List.of(createCall("to_jsonb", typed));
+                    case COUNT, STRING_AGG ->
+                        typed.stream().map(Expressions::trimPadding).toList();
+                    default -> typed;
+                },
+                type);
     }
 
     private static ComparisonOperator getComparisonOperator(String symbol, String operands) {

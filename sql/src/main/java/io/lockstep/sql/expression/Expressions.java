@@ -47,6 +47,12 @@ public final class Expressions {
                         mapAll(node.results(), mapper),
                         mapper.apply(node.otherwise()),
                         node.type());
+            case Expression.SimpleCase node ->
+                new Expression.SimpleCase(
+                        mapper.apply(node.operand()),
+                        mapAll(node.candidates(), mapper),
+                        mapAll(node.results(), mapper),
+                        mapper.apply(node.otherwise()));
             case Expression.Coalesce node -> new Expression.Coalesce(mapAll(node.operands(), mapper), node.type());
             case Expression.ArrayConstructor node ->
                 new Expression.ArrayConstructor(mapAll(node.elements(), mapper), node.type());
@@ -164,6 +170,13 @@ public final class Expressions {
             case Expression.Subquery _ -> Volatility.STABLE;
             default -> Volatility.IMMUTABLE;
         };
+    }
+
+    /** Converts {@link SqlType#PADDED_BPCHAR} to the type in which equal values are identical. */
+    public static Expression trimPadding(Expression expression) {
+        return expression.type().isPadded()
+                ? new Expression.Cast(expression, expression.type().withoutTypmod(), false)
+                : expression;
     }
 
     public static boolean containsSubquery(Expression expression) {

@@ -28,6 +28,7 @@ final class TypeCoercer {
         SqlType source = expression.type();
         if (source.equals(target)
                 || (castContext != CastContext.EXPLICIT
+                        && !source.isPadded()
                         && source.withoutTypmod().equals(target))) {
             return expression;
         }
@@ -42,7 +43,7 @@ final class TypeCoercer {
             // The name in a reg* parameter is resolved by a cast from text, which has access to the catalog.
             SqlType inferred = CastRules.getVolatility(SqlType.TEXT, target) == Volatility.SESSION
                     ? SqlType.TEXT
-                    : target.withoutTypmod();
+                    : target.isPadded() ? target : target.withoutTypmod();
             onParameterTyped.accept(inferred, parameter.index());
             return coerce(
                     new Expression.Parameter(parameter.index(), inferred),
@@ -102,7 +103,7 @@ final class TypeCoercer {
                 && expressions.stream().map(Expression::type).distinct().count() == 1) {
             return expressions;
         }
-        SqlType target = common.isUnknown() ? SqlType.TEXT : common;
+        SqlType target = common.isUnknown() ? SqlType.TEXT : common.withPadding();
         return expressions.stream()
                 .map(expression -> coerce(expression, target, CastContext.EXPLICIT))
                 .toList();

@@ -37,11 +37,13 @@ public enum AggregateFunction {
         if (argumentTypes.size() != (this == STRING_AGG ? 2 : 1)) {
             return null;
         }
-        SqlType type = argumentTypes.getFirst().withoutTypmod();
+        // The typmod of bpchar determines the padding of the output.
+        SqlType first = argumentTypes.getFirst();
+        SqlType type = first.kind() == TypeKind.BPCHAR ? first : first.withoutTypmod();
         return switch (this) {
             case COUNT -> SqlType.BIGINT;
             case SUM, AVG -> type.isArray() ? null : findArithmeticResultType(type);
-            case MIN, MAX -> findExtremeResultType(argumentTypes.getFirst());
+            case MIN, MAX -> findExtremeResultType(type);
             case BOOL_AND, BOOL_OR -> type.is(TypeKind.BOOLEAN) ? type : null;
             case STRING_AGG -> argumentTypes.stream().allMatch(SqlType::isString) ? SqlType.TEXT : null;
             case ARRAY_AGG -> type.isArray() ? null : type.arrayType();
@@ -50,14 +52,10 @@ public enum AggregateFunction {
     }
 
     private static @Nullable SqlType findExtremeResultType(SqlType type) {
-        if (type.is(TypeKind.BPCHAR)) {
-            // Values are stored without trailing spaces, so the output needs the length to pad them.
-            return type;
-        }
         if (type.is(TypeKind.VARCHAR)) {
             return SqlType.TEXT;
         }
-        return "NSDTA".indexOf(type.category()) >= 0 ? type.withoutTypmod() : null;
+        return "NSDTA".indexOf(type.category()) >= 0 ? type : null;
     }
 
     private @Nullable SqlType findArithmeticResultType(SqlType type) {

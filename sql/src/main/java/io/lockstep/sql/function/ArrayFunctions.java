@@ -78,10 +78,13 @@ final class ArrayFunctions {
                 (List<?> array, Long number) ->
                         number == 1 ? new Series(lowerBound, lowerBound + array.size() - 1, 1) : List.of());
         for (String parameters : List.of(", text", ", text, text")) {
-            functions.addStrict(
+            functions.addNonStrict(
                     "array_to_string(" + arrayType + parameters + "): text",
                     CastRules.getVolatility(elementType, SqlType.TEXT),
                     (values, context) -> {
+                        if (values[0] == null || values[1] == null) {
+                            return null;
+                        }
                         Object nullText = values.length > 2 ? values[2] : null;
                         return TextFunctions.joinNonNull(
                                 ((List<?>) values[0])

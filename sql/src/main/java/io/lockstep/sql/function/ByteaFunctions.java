@@ -30,16 +30,21 @@ final class ByteaFunctions {
                 (byte[] bytes) -> Hashing.sha256().hashBytes(bytes).asBytes());
         functions.addBinary(
                 "encode(bytea, text): text",
-                (byte[] bytes, String encoding) -> isHex(encoding)
-                        ? HexFormat.of().formatHex(bytes)
-                        : Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'})
-                                .encodeToString(bytes));
+                (byte[] bytes, String encoding) ->
+                        isHex(encoding) ? HexFormat.of().formatHex(bytes) : encodeBase64(bytes));
         functions.addBinary("decode(text, text): bytea", ByteaFunctions::decodeText);
     }
 
     @SuppressWarnings("deprecation") // SQL's md5() is defined as this hash.
     private static String computeMd5(byte[] bytes) {
         return Hashing.md5().hashBytes(bytes).toString();
+    }
+
+    /** PostgreSQL ends every full line with a line feed, even the last. */
+    private static String encodeBase64(byte[] bytes) {
+        String text =
+                Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes);
+        return bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0 ? text + "\n" : text;
     }
 
     private static byte[] decodeText(String text, String encoding) {

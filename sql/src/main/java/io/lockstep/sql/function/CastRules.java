@@ -33,7 +33,10 @@ public final class CastRules {
 
     /** Returns whether every value of {@code source} is, unchanged, the same value of {@code target}. */
     public static boolean isIdentity(SqlType source, SqlType target) {
-        if (target.typmod() >= 0 || (source.category() == 'A') != (target.category() == 'A')) {
+        if (target.typmod() >= 0
+                || source.isPadded()
+                || target.isPadded()
+                || (source.category() == 'A') != (target.category() == 'A')) {
             return source.equals(target);
         }
         SqlType from = source.elementType();

@@ -31,7 +31,10 @@ public final class Casts {
 
     public static Converter createConverter(SqlType source, SqlType target, boolean isExplicit) {
         if (target.isArray() && source.isString()) {
-            return (value, context) -> TextFormat.parse((String) value, target, context.getTimeZone());
+            SqlType parsed = target.withoutTypmod().withPadding();
+            Converter converter = createConverter(parsed, target, isExplicit);
+            return (value, context) ->
+                    converter.convert(TextFormat.parse((String) value, parsed, context.getTimeZone()), context);
         }
         if (target.isArray()) {
             Converter converter = createConverter(source.elementType(), target.elementType(), isExplicit);
@@ -39,6 +42,13 @@ public final class Casts {
                     .stream()
                             .map(element -> element == null ? null : converter.convert(element, context))
                             .toList();
+        }
+        if (target.isPadded() && source.isString()) {
+            return (value, context) -> TextFormat.format(value, source, context.getTimeZone());
+        }
+        if (source.isPadded()) {
+            Converter converter = createConverter(SqlType.BPCHAR, target, isExplicit);
+            return (value, context) -> converter.convert(Typmods.apply(value, SqlType.BPCHAR, false), context);
         }
         Converter converter = createBaseConverter(source, target.withoutTypmod());
         return target.typmod() < 0 && !target.is(TypeKind.BPCHAR)

@@ -60,7 +60,17 @@ final class DateTimeFields {
     }
 
     private static String normalizeUnit(String unit) {
-        return CharMatcher.is('s').trimTrailingFrom(unit.toLowerCase(Locale.ROOT));
+        String singular = CharMatcher.is('s').trimTrailingFrom(unit.toLowerCase(Locale.ROOT));
+        return switch (singular) {
+            case "y", "yr" -> "year";
+            case "mon" -> "month";
+            case "w" -> "week";
+            case "d" -> "day";
+            case "h", "hr" -> "hour";
+            case "min" -> "minute";
+            case "sec" -> "second";
+            default -> singular;
+        };
     }
 
     private static BigDecimal extractField(Object[] arguments, TypeKind kind, EvaluationContext context) {
@@ -181,6 +191,8 @@ final class DateTimeFields {
     }
 
     private static SqlException createUnitError(String unit) {
-        return new SqlException(SqlState.INVALID_PARAMETER_VALUE, "unit \"" + unit + "\" not recognized");
+        return List.of("julian", "timezone_hour", "timezone_minute", "quarter").contains(unit)
+                ? SqlException.unsupported("unit \"" + unit + "\" for this type")
+                : new SqlException(SqlState.INVALID_PARAMETER_VALUE, "unit \"" + unit + "\" not recognized");
     }
 }

@@ -30,7 +30,12 @@ final class JsonFunctions {
 
     static void define(FunctionDefinitions functions) {
         defineAccessor(functions, "->", "text", (JsonNode node, String key) -> node.path(key));
-        defineAccessor(functions, "->", "int4", (JsonNode node, Long index) -> getElement(node, index.intValue()));
+        defineAccessor(
+                functions,
+                "->",
+                "int4",
+                (JsonNode node, Long index) ->
+                        getElement(node.isValueNode() ? wrapInArray(node) : node, index.intValue()));
         defineAccessor(functions, "#>", "text[]", JsonFunctions::followPath);
         functions.addBinary("@>(jsonb, jsonb): bool", JsonFunctions::containsDocument);
         functions.addBinary("<@(jsonb, jsonb): bool", (String part, String whole) -> containsDocument(whole, part));

@@ -43,7 +43,7 @@ public final class OverloadResolver {
         return assumed.size() == 1 ? assumed : candidates;
     }
 
-    private static boolean acceptsArguments(ScalarFunction function, List<SqlType> types) {
+    static boolean acceptsArguments(ScalarFunction function, List<SqlType> types) {
         return function.parameterTypes().size() == types.size()
                 && countMatches(
                                 function,

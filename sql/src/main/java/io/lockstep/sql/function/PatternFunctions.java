@@ -1,35 +1,20 @@
 package io.lockstep.sql.function;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE and regular expressions. Both run on event loops, so neither may take exponential time: hence RE2. */
 final class PatternFunctions {
-    private static final int MAX_REGEX_LENGTH = 10_000;
-    private static final long MAX_REGEX_EXPANSION = 100_000;
-    private static final Pattern REPETITION_BOUND = Pattern.compile("\\{(?:\\d+,)?(\\d{1,4}),?}");
-    private static final LoadingCache<Regex, Pattern> COMPILED_PATTERNS =
-            Caffeine.newBuilder().maximumSize(128).executor(Runnable::run).build(PatternFunctions::compileRegex);
-
-    private record Regex(String text, boolean ignoresCase) {}
-
     private PatternFunctions() {}
 
     static void define(FunctionDefinitions functions) {
@@ -37,15 +22,20 @@ final class PatternFunctions {
         defineMatchOperator(
                 functions, "~~*", (text, pattern) -> matchesLike(Ascii.toLowerCase(text), Ascii.toLowerCase(pattern)));
         defineMatchOperator(
-                functions, "~", (text, regex) -> createMatcher(text, regex, "").find());
+                functions,
+                "~",
+                (text, regex) -> RegularExpression.compile(regex, false).occursIn(text));
         defineMatchOperator(
                 functions,
                 "~*",
-                (text, regex) -> createMatcher(text, regex, "i").find());
+                (text, regex) -> RegularExpression.compile(regex, true).occursIn(text));
         functions.addBinary("like_escape(text, text): text", PatternFunctions::convertEscapes);
         functions.addBinary("substring(text, text): text", (String text, String regex) -> {
             List<String> groups = findGroups(text, regex, "");
             return groups == null ? null : groups.getFirst();
+        });
+        functions.addImmutable("substring(text, text, text): text", _ -> {
+            throw SqlException.unsupported("substring with a SIMILAR pattern");
         });
         functions.addBinary(
                 "regexp_match(text, text): text[]", (String text, String regex) -> findGroups(text, regex, ""));
@@ -65,8 +55,10 @@ final class PatternFunctions {
 
     private static void defineMatchOperator(
             FunctionDefinitions functions, String symbol, BiPredicate<String, String> matcher) {
-        functions.addBinary(symbol + "(text, text): bool", matcher::test);
-        functions.addBinary("!" + symbol + "(text, text): bool", matcher.negate()::test);
+        for (String signature : List.of("(text, text): bool", "(bpchar, text): bool")) {
+            functions.addBinary(symbol + signature, matcher::test);
+            functions.addBinary("!" + symbol + signature, matcher.negate()::test);
+        }
     }
 
     /** Backtracks only to the latest %, which is enough because it can absorb whatever an earlier one could. */
@@ -119,44 +111,7 @@ final class PatternFunctions {
         if (!CharMatcher.anyOf("ic").matchesAllOf(flags)) {
             throw SqlException.unsupported("regular expression option \"" + flags + "\"");
         }
-        return COMPILED_PATTERNS.get(new Regex(regex, flags.endsWith("i"))).matcher(text);
-    }
-
-    private static Pattern compileRegex(Regex regex) {
-        checkRegexSize(regex.text());
-        // PostgreSQL prefers the longest match unless a quantifier is reluctant.
-        boolean isReluctant = Stream.of("*?", "+?", "??", "}?").anyMatch(regex.text()::contains);
-        int flags = Pattern.DOTALL
-                | (isReluctant ? 0 : Pattern.LONGEST_MATCH)
-                | (regex.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0);
-        String translated = Splitter.on("\\\\")
-                .splitToStream(regex.text())
-                .map(part -> part.replace("\\b", "\\x08")
-                        .replace("\\B", "\\x5c")
-                        .replace("\\y", "\\b")
-                        .replace("\\Y", "\\B")
-                        .replace("\\Z", "\\z"))
-                .collect(Collectors.joining("\\\\"));
-        try {
-            return Pattern.compile(translated, flags);
-        } catch (PatternSyntaxException e) {
-            throw new SqlException(
-                            SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription())
-                    .withHint("Back references and lookaround are not supported.");
-        }
-    }
-
-    /** RE2 unrolls bounded repetitions, so those of groups, which can nest, multiply the size of its program. */
-    private static void checkRegexSize(String regex) {
-        double expansion = regex.length();
-        for (Matcher bound = REPETITION_BOUND.matcher(regex); bound.find(); ) {
-            if (regex.startsWith(")", bound.start() - 1)) {
-                expansion *= Math.max(1, Integer.parseInt(bound.group(1)));
-            }
-        }
-        if (regex.length() > MAX_REGEX_LENGTH || expansion > MAX_REGEX_EXPANSION) {
-            throw new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
-        }
+        return RegularExpression.compile(regex, flags.endsWith("i")).createMatcher(text);
     }
 
     private static @Nullable List<String> findGroups(String text, String regex, String flags) {

@@ -23,7 +23,9 @@ final class TextFunctions {
 
     static void define(FunctionDefinitions functions) {
         functions.addUnary("length char_length character_length(text): int4", (String text) -> countCharacters(text));
-        functions.addUnary("octet_length(text): int4", (String text) -> (long) Utf8.encodedLength(text));
+        for (String type : List.of("text", "bpchar")) {
+            functions.addUnary("octet_length(" + type + "): int4", (String text) -> (long) Utf8.encodedLength(text));
+        }
         functions.addUnary("lower(text): text", (String text) -> Ascii.toLowerCase(text));
         functions.addUnary("upper(text): text", (String text) -> Ascii.toUpperCase(text));
         functions.addUnary("initcap(text): text", TextFunctions::capitalizeWords);

@@ -112,14 +112,13 @@ final class PrimaryTermParser {
         List<Term> results = new ArrayList<>();
         tokens.expect("when");
         do {
-            Term condition = TermParser.parse(tokens);
-            conditions.add(operand == null ? condition : new Term.Infix("=", operand, condition));
+            conditions.add(TermParser.parse(tokens));
             tokens.expect("then");
             results.add(TermParser.parse(tokens));
         } while (tokens.accept("when"));
         Term otherwise = tokens.accept("else") ? TermParser.parse(tokens) : null;
         tokens.expect("end");
-        return new Term.Case(conditions, results, otherwise);
+        return new Term.Case(operand, conditions, results, otherwise);
     }
 
     private static Term parseCast(TokenCursor tokens) {

@@ -46,15 +46,19 @@ public final class ExpressionPrinter {
                         ? printOperand(isNull.operand()) + " IS NOT NULL"
                         : "NOT " + printOperand(node.operand());
             case Expression.IsNull node -> printOperand(node.operand()) + " IS NULL";
-            case Expression.Case node ->
-                IntStream.range(0, node.results().size())
-                        .mapToObj(i -> " WHEN " + print(node.conditions().get(i)) + " THEN "
-                                + print(node.results().get(i)))
-                        .collect(Collectors.joining("", "CASE", " ELSE " + print(node.otherwise()) + " END"));
+            case Expression.Case node -> "CASE" + printBranches(node.conditions(), node.results(), node.otherwise());
+            case Expression.SimpleCase node ->
+                "CASE " + print(node.operand()) + printBranches(node.candidates(), node.results(), node.otherwise());
             case Expression.Coalesce node -> "COALESCE(" + printAll(node.operands()) + ")";
             case Expression.ArrayConstructor node -> "ARRAY[" + printAll(node.elements()) + "]";
             case Expression.Subquery node -> node.kind() + " subquery(" + printAll(node.arguments()) + ")";
         };
+    }
+
+    private String printBranches(List<Expression> conditions, List<Expression> results, Expression otherwise) {
+        return IntStream.range(0, results.size())
+                .mapToObj(i -> " WHEN " + print(conditions.get(i)) + " THEN " + print(results.get(i)))
+                .collect(Collectors.joining("", "", " ELSE " + print(otherwise) + " END"));
     }
 
     public String printAll(List<Expression> expressions) {

@@ -24,13 +24,23 @@ public final class Identifiers {
 
     public static final int MAX_BYTE_LENGTH = 63;
 
+    /** The keywords that can name a column but not a function or type. PostgreSQL quotes them too. */
+    private static final ImmutableSet<String> COLUMN_NAME_KEYWORDS = splitWords("""
+            between bigint bit boolean char character coalesce dec decimal exists extract float greatest grouping inout
+            int integer interval least national nchar none normalize nullif numeric out overlay position precision real
+            row setof smallint substring time timestamp treat trim values varchar xmlattributes xmlconcat xmlelement
+            xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable
+            """);
+
     private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
     private Identifiers() {}
 
     /** Returns {@code name} as it must be written in a statement. */
     public static String quote(String name) {
-        return PLAIN_NAME.matcher(name).matches() && !RESERVED_WORDS.contains(name)
+        return PLAIN_NAME.matcher(name).matches()
+                        && !RESERVED_WORDS.contains(name)
+                        && !COLUMN_NAME_KEYWORDS.contains(name)
                 ? name
                 : '"' + name.replace("\"", "\"\"") + '"';
     }

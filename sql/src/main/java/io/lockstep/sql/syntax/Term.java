@@ -43,8 +43,9 @@ public sealed interface Term {
     /** {@code left symbol ANY|ALL (candidates)}, where {@code candidates} is an array or an ARRAY subquery. */
     record Quantified(String symbol, Term left, Term candidates, boolean isAll) implements Term {}
 
-    /** A searched CASE. */
+    /** CASE. If it has an {@code operand}, {@code conditions} are the values to compare that with. */
     record Case(
+            @Nullable Term operand,
             List<Term> conditions,
             List<Term> results,
             @Nullable Term otherwise) implements Term {}

@@ -200,7 +200,7 @@ final class RelationDescriber {
                 .set("attnum", ordinal + 1)
                 .set("atttypid", type.oid())
                 .set("attlen", type.length())
-                .set("atttypmod", type.typmod())
+                .set("atttypmod", type.getPublicTypmod())
                 .set("attndims", type.isArray() ? 1 : 0)
                 .set("attstorage", DatabaseDescriber.getStorage(type))
                 .set("attcollation", DatabaseDescriber.getCollation(type));

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 final class IntervalFormat {
     private static final String NUMBER = "([+-]?(?:\\d{1,18}(?:\\.\\d*)?|\\.\\d+))";
     private static final Pattern TERM =
-            Pattern.compile("[ ,@]*+(?:([+-]?)(\\d{1,10}):([0-5]?\\d)(?::([0-5]?\\d(?:\\.\\d*)?))?(?![\\d:])|" + NUMBER
+            Pattern.compile("[ ,@]*+(?:([+-]?)(\\d{1,10}):([0-5]?\\d)(?::([0-5]?\\d(?:\\.\\d*)?))?(?![\\d:.])|" + NUMBER
                     + "(?: *([a-z]+)|$|( )(?=[+-]?\\d+:)))");
     private static final Pattern ISO =
             Pattern.compile("p(?=.)(?:#y)?(?:#m)?(?:#w)?(?:#d)?(?:t(?:#h)?(?:#m)?(?:#s)?)?".replace("#", NUMBER));

@@ -19,6 +19,12 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
     public static final SqlType TEXT = of(TypeKind.TEXT);
     public static final SqlType VARCHAR = of(TypeKind.VARCHAR);
     public static final SqlType BPCHAR = of(TypeKind.BPCHAR);
+    /**
+     * {@code bpchar} whose values keep their trailing spaces, for results that have no common length. Other {@code bpchar}
+     * values are trimmed, so this type must be cast to {@link #BPCHAR} before it is compared or used as a key.
+     */
+    public static final SqlType PADDED_BPCHAR = new SqlType(TypeKind.BPCHAR, -2, false);
+
     public static final SqlType NAME = of(TypeKind.NAME);
     public static final SqlType CHAR = of(TypeKind.CHAR);
     public static final SqlType BYTEA = of(TypeKind.BYTEA);
@@ -102,7 +108,22 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
     }
 
     public SqlType withoutTypmod() {
-        return typmod < 0 ? this : new SqlType(kind, -1, isArray);
+        return typmod == -1 ? this : new SqlType(kind, -1, isArray);
+    }
+
+    /** Returns the typmod as clients see it. */
+    public int getPublicTypmod() {
+        return Math.max(typmod, -1);
+    }
+
+    /** Returns whether this is {@link #PADDED_BPCHAR} or an array of it. */
+    public boolean isPadded() {
+        return typmod == PADDED_BPCHAR.typmod;
+    }
+
+    /** Returns the variant of a {@code bpchar} type that keeps trailing spaces, and any other type unchanged. */
+    public SqlType withPadding() {
+        return kind == TypeKind.BPCHAR ? new SqlType(kind, PADDED_BPCHAR.typmod, isArray) : this;
     }
 
     /** Returns whether this is the base type {@code other}, with any typmod. */

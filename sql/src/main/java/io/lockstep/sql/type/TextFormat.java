@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.syntax.Identifiers;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.HexFormat;
@@ -22,7 +23,6 @@ import java.util.stream.Collectors;
 public final class TextFormat {
     private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{4}(?:-?\\p{XDigit}{4}){7}");
     private static final Pattern BYTEA_TOKEN = Pattern.compile("([^\\\\]+)|\\\\(\\\\)|\\\\([0-3][0-7]{2})?");
-    private static final int MAX_NAME_LENGTH = 63;
 
     private TextFormat() {}
 
@@ -36,7 +36,7 @@ public final class TextFormat {
             case SMALLINT, INTEGER, BIGINT, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
                 NumberText.parseInteger(text, kind);
             case TEXT, VARCHAR, BPCHAR, UNKNOWN -> checkText(text);
-            case NAME -> Typmods.apply(checkText(text), SqlType.varchar(MAX_NAME_LENGTH), true);
+            case NAME -> Identifiers.truncate(checkText(text), Identifiers.MAX_BYTE_LENGTH);
             case CHAR -> Typmods.apply(checkText(text), SqlType.varchar(1), true);
             case NUMERIC -> NumberText.parseNumeric(text);
             case REAL, DOUBLE -> NumberText.parseFloatingPoint(text, kind);

@@ -20,6 +20,12 @@ public final class TimeZones {
 
     private TimeZones() {}
 
+    /** Parses the setting {@code TimeZone}, in which a name such as {@code CET} is a region with daylight saving time. */
+    public static ZoneId parseSetting(String name) {
+        String regionId = REGION_IDS.get(name.toLowerCase(Locale.ROOT));
+        return regionId != null ? ZoneId.of(regionId).normalized() : parse(name);
+    }
+
     /** Parses a region, a common abbreviation, or a POSIX offset such as {@code GMT+2}, which is west of UTC. */
     public static ZoneId parse(String name) {
         String lowerCase = name.toLowerCase(Locale.ROOT);
@@ -49,9 +55,9 @@ public final class TimeZones {
             case "cst", "mdt" -> -6;
             case "est", "cdt" -> -5;
             case "edt" -> -4;
-            case "z", "utc", "gmt", "zulu" -> 0;
-            case "cet", "bst" -> 1;
-            case "cest", "eet" -> 2;
+            case "z", "utc", "gmt", "zulu", "wet" -> 0;
+            case "cet", "met", "bst" -> 1;
+            case "cest", "mest", "eet" -> 2;
             case "eest" -> 3;
             case "jst", "kst" -> 9;
             case "aest" -> 10;

@@ -22,7 +22,7 @@ public enum TypeKind {
     TEXT(25, 1009, -1, 'S', "text", "text"),
     /** String. */
     VARCHAR(1043, 1015, -1, 'S', "varchar", "character varying"),
-    /** String without trailing spaces; output pads it. */
+    /** String without trailing spaces, which output adds; but see {@link SqlType#PADDED_BPCHAR}. */
     BPCHAR(1042, 1014, -1, 'S', "bpchar", "character"),
     /** String. */
     NAME(19, 1003, 64, 'S', "name", "name"),

@@ -1,7 +1,9 @@
 package io.lockstep.sql.type;
 
+import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.syntax.Identifiers;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,6 +11,13 @@ import java.util.List;
 public final class TypeNames {
     private static final int MAX_CHARACTER_LENGTH = 10_485_760;
     private static final int MAX_NUMERIC_PRECISION = 1000;
+
+    private static final ImmutableSet<String> UNSUPPORTED_NAMES = Identifiers.splitWords("""
+            bit bit_varying box cidr circle datemultirange daterange inet int4multirange int4range int8multirange int8range
+            jsonpath line lseg macaddr macaddr8 money nummultirange numrange path pg_lsn point polygon regconfig regoper
+            regprocedure tid time_with_time_zone timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector
+            varbit xid xid8 xml
+            """);
 
     private TypeNames() {}
 
@@ -25,7 +34,9 @@ public final class TypeNames {
         }
         TypeKind kind = resolveKind(name);
         if (modifiers.isEmpty()) {
-            return kind == TypeKind.BPCHAR && !name.equals("bpchar") ? SqlType.bpchar(1) : SqlType.of(kind);
+            return kind == TypeKind.BPCHAR && !name.equals("bpchar")
+                    ? SqlType.bpchar(1)
+                    : SqlType.of(kind).withPadding();
         }
         if (modifiers.size() > (kind == TypeKind.NUMERIC ? 2 : 1)) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "too many modifiers for type " + name);
@@ -39,6 +50,7 @@ public final class TypeNames {
                         checkModifier(name, first, 1, MAX_NUMERIC_PRECISION),
                         modifiers.size() == 1 ? 0 : checkModifier(name, modifiers.get(1), 0, MAX_NUMERIC_PRECISION));
             case TIME, TIMESTAMP, TIMESTAMPTZ -> new SqlType(kind, Math.clamp(first, 0, 6), false);
+            case INTERVAL -> throw SqlException.unsupported("the precision of an interval");
             default ->
                 throw new SqlException(SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name + "\"");
         };
@@ -55,8 +67,9 @@ public final class TypeNames {
                         .filter(kind -> kind.catalogName().equals(name)
                                 || kind.displayName().equals(name))
                         .findFirst()
-                        .orElseThrow(() ->
-                                new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist"));
+                        .orElseThrow(() -> UNSUPPORTED_NAMES.contains(name.replace(' ', '_'))
+                                ? SqlException.unsupported("type " + name)
+                                : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist"));
         };
     }
 

@@ -14,7 +14,8 @@ public final class Typmods {
 
     /** Fits {@code value} to the base type {@code type}. Only an explicit cast truncates characters other than spaces. */
     public static Object apply(Object value, SqlType type, boolean isExplicit) {
-        Object trimmed = type.kind() == TypeKind.BPCHAR ? SPACE.trimTrailingFrom((String) value) : value;
+        Object trimmed =
+                type.kind() == TypeKind.BPCHAR && !type.isPadded() ? SPACE.trimTrailingFrom((String) value) : value;
         if (type.typmod() < 0) {
             return trimmed;
         }

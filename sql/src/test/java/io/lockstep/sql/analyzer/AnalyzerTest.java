@@ -46,6 +46,12 @@ final class AnalyzerTest {
             SELECT name COLLATE "de_DE" FROM p | de_DE
             SELECT name SIMILAR TO 'a' FROM p | SIMILAR TO
             SELECT interval '1' day | DAY
+            SELECT age(at) FROM o | function age
+            SELECT to_char(id, '999') FROM p | function to_char
+            SELECT name::json -> 'a' FROM p | operator json
+            SELECT name::inet FROM p | type inet
+            SELECT (SELECT 1 FROM o LEFT JOIN generate_series(1, id) g ON true) FROM p | lateral reference
+            CREATE TABLE n (id bpchar PRIMARY KEY) | character without a length
             SELECT 1 FROM o WHERE (cid, id) IN (SELECT 1, 2) | row value
             UPDATE o SET pid = 1 RETURNING (SELECT name FROM p WHERE p.id = pid) | subquery
             UPDATE o SET pid = (SELECT pid + max(id) FROM p) | assigned column

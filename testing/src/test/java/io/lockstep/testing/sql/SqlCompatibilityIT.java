@@ -34,7 +34,13 @@ final class SqlCompatibilityIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"queries, simple", "queries, extended", "writes, simple", "writes, extended", "schema-changes, extended"
+    @CsvSource({
+        "queries, simple",
+        "queries, extended",
+        "writes, simple",
+        "writes, extended",
+        "schema-changes, extended",
+        "edge-cases, simple"
     })
     void matchesPostgres(String scriptName, String queryMode) throws Exception {
         String script =
