@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Properties;
 
 /** Reads and writes {@code key=value} files. */
@@ -19,9 +21,16 @@ public final class PropertyFiles {
         return properties;
     }
 
+    /** Replaces {@code file} atomically, because an empty file would read as the default settings. */
     public static void write(Path file, Properties properties) throws IOException {
-        try (BufferedWriter writer = Files.newBufferedWriter(file)) {
+        Path temporaryFile = Path.of(file + ".tmp");
+        try (BufferedWriter writer = Files.newBufferedWriter(
+                temporaryFile,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC)) {
             properties.store(writer, null);
         }
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

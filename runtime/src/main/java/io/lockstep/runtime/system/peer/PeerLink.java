@@ -30,11 +30,13 @@ final class PeerLink {
     private final SystemEventLoop loop;
     private final int peerId;
     private final int lane;
-    private ByteWriter pending = new ByteWriter();
+    private final FrameBuffers buffers;
+    private @Nullable ByteWriter pending;
     private @Nullable Channel channel;
     private boolean isConnecting;
 
-    PeerLink(PeerNetwork network, SystemEventLoop loop, int peerId, int lane) {
+    PeerLink(PeerNetwork network, SystemEventLoop loop, FrameBuffers buffers, int peerId, int lane) {
+        this.buffers = buffers;
         this.network = network;
         this.loop = loop;
         this.peerId = peerId;
@@ -42,25 +44,22 @@ final class PeerLink {
     }
 
     void send(Address sender, Address destination, Message message) {
-        if (channel == null ? pending.size() > MAX_BYTES_WHILE_CONNECTING : !channel.isWritable()) {
+        if (channel == null ? pending != null && pending.size() > MAX_BYTES_WHILE_CONNECTING : !channel.isWritable()) {
             network.metrics().droppedMessages().increment();
             return;
         }
-        if (pending.size() == 0) {
+        if (pending == null) {
+            pending = buffers.acquireBuffer();
             loop.scheduleSocketFlush(this::flush);
         }
-        pending.writeVarInt(destination.lane());
-        pending.writeVarLong(destination.endpointId());
-        pending.writeVarInt(sender.lane());
-        pending.writeVarLong(sender.endpointId());
-        PeerProtocol.MESSAGE_CODEC.write(pending, message);
+        PeerProtocol.writeMessage(pending, sender, destination, message);
         if (pending.size() >= FLUSH_THRESHOLD_BYTES) {
             flush();
         }
     }
 
     private void flush() {
-        if (pending.size() == 0 || isConnecting) {
+        if (pending == null || isConnecting) {
             return;
         }
         if (channel == null) {
@@ -106,9 +105,9 @@ final class PeerLink {
     }
 
     private void clearPending() {
-        if (pending.array().length > 2 * FLUSH_THRESHOLD_BYTES) {
-            pending = new ByteWriter();
+        if (pending != null) {
+            buffers.releaseBuffer(pending);
+            pending = null;
         }
-        pending.reset();
     }
 }

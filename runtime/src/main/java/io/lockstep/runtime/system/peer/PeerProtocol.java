@@ -2,8 +2,10 @@ package io.lockstep.runtime.system.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -54,6 +56,21 @@ final class PeerProtocol {
         byte[] nonce = new byte[NONCE_BYTES];
         NONCE_SOURCE.nextBytes(nonce);
         return nonce;
+    }
+
+    /** Appends a message or, if it cannot be encoded, nothing: the frame also holds the messages of other senders. */
+    static void writeMessage(ByteWriter frame, Address sender, Address destination, Message message) {
+        int initialSize = frame.size();
+        try {
+            frame.writeVarInt(destination.lane());
+            frame.writeVarLong(destination.endpointId());
+            frame.writeVarInt(sender.lane());
+            frame.writeVarLong(sender.endpointId());
+            MESSAGE_CODEC.write(frame, message);
+        } catch (RuntimeException | StackOverflowError e) {
+            frame.setSize(initialSize);
+            throw e;
+        }
     }
 
     static ByteBuf createFrame(ByteBufAllocator allocator, byte[] content, int length) {
