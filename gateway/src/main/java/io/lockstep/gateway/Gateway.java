@@ -106,6 +106,16 @@ public final class Gateway {
         return cluster.isConnected();
     }
 
+    /** Refuses new sessions, and closes each existing one between two transactions. Thread-safe. */
+    public void shutDown() {
+        clients.shutDown();
+    }
+
+    /** Thread-safe. */
+    public int getSessionCount() {
+        return clients.size();
+    }
+
     private Lane createLane(int lane) {
         EventLoop loop = runtime.loop(lane);
         ViewClient views = viewClients.apply(lane);

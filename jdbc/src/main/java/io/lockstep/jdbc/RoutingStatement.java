@@ -143,7 +143,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 // A routed statement contains no COMMIT, so the transaction that it started has had no effect.
                 boolean mayRetry = attempt < MAX_ATTEMPTS
                         && (connections.isAutoCommit()
-                                ? SINGLE_SELECT.matcher(sql).matches() && recording.isRepeatable()
+                                ? (SINGLE_SELECT.matcher(sql).matches() || wasNotExecuted(call, failure))
+                                        && recording.isRepeatable()
                                 : route != null);
                 if (!isStateless
                         || !(mayRetry || connections.isAutoCommit())
@@ -159,6 +160,11 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 }
             }
         }
+    }
+
+    /** A node that shuts down closes a session between two requests, of which a batch may have several. */
+    private static boolean wasNotExecuted(Invocation call, SQLException failure) {
+        return "57P01".equals(failure.getSQLState()) && !call.getName().endsWith("Batch");
     }
 
     /** A transaction runs at the leader of the shard that its first statement names, and otherwise at home. */

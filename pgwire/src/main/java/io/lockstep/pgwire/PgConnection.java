@@ -43,6 +43,7 @@ public final class PgConnection implements ConnectionHandler {
     private @Nullable FrontendHandler handler;
     private @Nullable CopyInHandler copyHandler;
     private @Nullable Runnable drainListener;
+    private @Nullable Runnable idleListener;
     private int messageType;
     private int remainingTurnMessages;
     private boolean isQueued;
@@ -140,6 +141,22 @@ public final class PgConnection implements ConnectionHandler {
         copyHandler = null;
         isSkippingUntilSync = messageType != 'Q' && messageType != 'S' && messageType != 'F';
         return !isSkippingUntilSync;
+    }
+
+    /** Runs {@code listener} whenever every request that has arrived is answered, which may be at once. */
+    public void setIdleListener(Runnable listener) {
+        idleListener = listener;
+        notifyIfIdle();
+    }
+
+    private void notifyIfIdle() {
+        if (idleListener != null
+                && !isBlocked()
+                && copyHandler == null
+                && input.size() == 0
+                && (messageType == 0 || messageType == 'Q' || messageType == 'S')) {
+            idleListener.run();
+        }
     }
 
     /** Sends a FATAL error and closes the connection. */
@@ -266,6 +283,7 @@ public final class PgConnection implements ConnectionHandler {
         body.clear();
         input.releaseIfEmpty();
         finishTurn();
+        notifyIfIdle();
         boolean shouldRead = input.size() < MAX_READ_AHEAD_BYTES || !isBlocked();
         if (shouldRead != isReading && !isClosed) {
             isReading = shouldRead;

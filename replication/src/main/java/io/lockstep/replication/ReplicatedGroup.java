@@ -86,10 +86,10 @@ public interface ReplicatedGroup {
     void setTargetVoters(List<Integer> voters);
 
     /**
-     * Hands leadership to the voter {@code nodeId}; {@link StateMachine#onLeadershipLost} runs within the call. Ignored
-     * unless this replica leads and that voter is responsive and has caught up.
+     * Hands leadership to the voter {@code nodeId}, after {@link StateMachine#prepareLeadershipTransfer}. Returns false
+     * unless this replica leads, no transfer is running, and that voter is responsive and has caught up.
      */
-    void transferLeadership(int nodeId);
+    boolean transferLeadership(int nodeId);
 
     /** Returns whether the restart rule is satisfied and the replica has applied what a leader reported committed. */
     boolean isCaughtUp();

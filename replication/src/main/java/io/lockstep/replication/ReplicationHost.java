@@ -69,6 +69,12 @@ public interface ReplicationHost {
      */
     void finishRecovery();
 
+    /** Starts to hand over every leadership and declines transfers, because the process will stop. Thread-safe. */
+    void resign();
+
+    /** Returns whether, since {@link #resign}, no group is led here that another voter could take over. Thread-safe. */
+    boolean hasResigned();
+
     /** Returns whether every added group {@linkplain ReplicatedGroup#isCaughtUp has caught up}. Thread-safe. */
     boolean isCaughtUp();
 }

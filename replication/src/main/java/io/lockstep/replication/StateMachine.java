@@ -22,6 +22,14 @@ public interface StateMachine {
      */
     void onLeadershipLost();
 
+    /**
+     * Finishes the work that a planned change of leader would abort. {@code onPrepared} must run exactly once and soon,
+     * even if the leadership ends first. It may run within the call.
+     */
+    default void prepareLeadershipTransfer(Runnable onPrepared) {
+        onPrepared.run();
+    }
+
     /** Pins the state as of the last applied entry, for a replica that is behind the retained log. */
     SnapshotReader openSnapshot();
 

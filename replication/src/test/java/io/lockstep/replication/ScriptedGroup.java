@@ -240,6 +240,11 @@ final class ScriptedGroup {
         public void onLeadershipEnded() {}
 
         @Override
+        public void onSuccessorChosen(int successorId) {
+            raft.leader().transferLeadership(successorId);
+        }
+
+        @Override
         public void onSnapshotRequired(int sourceId) {
             throw new AssertionError("no script discards entries");
         }

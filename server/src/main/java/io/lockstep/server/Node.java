@@ -1,5 +1,7 @@
 package io.lockstep.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.audit.AuditHost;
 import io.lockstep.controller.ClusterBootstrap;
 import io.lockstep.controller.ControllerHost;
@@ -29,7 +31,8 @@ public final class Node {
     private final NodeConfig config;
     private final ShardLanes shardLanes;
     private volatile @Nullable ControllerHost controller;
-    private volatile @Nullable Function<Connection, ConnectionHandler> clientAcceptor;
+    private volatile @Nullable Gateway gateway;
+    private volatile boolean isShuttingDown;
 
     private Node(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config) throws IOException {
         this.runtime = runtime;
@@ -70,10 +73,25 @@ public final class Node {
 
     /** Returns the acceptor of client connections, once this node has joined the cluster. Thread-safe. */
     public @Nullable Function<Connection, ConnectionHandler> clientAcceptor() {
-        return clientAcceptor;
+        return gateway == null ? null : gateway::accept;
     }
 
-    /** Returns whether every replica on this node has caught up. Thread-safe. */
+    /** Moves work to the other nodes, and runs {@code onFinished} when the process should end. Thread-safe. */
+    public void shutDown(Runnable onFinished) {
+        isShuttingDown = true;
+        if (controller == null) {
+            onFinished.run();
+        } else {
+            GracefulShutdown.start(
+                    runtime,
+                    controller.clusterView(),
+                    shardLanes.replicationHosts(),
+                    requireNonNull(gateway),
+                    onFinished);
+        }
+    }
+
+    /** Returns whether every replica on this node has caught up, and the node is not shutting down. Thread-safe. */
     public boolean isCaughtUp() {
         return controller != null && controller.isCaughtUp();
     }
@@ -89,6 +107,7 @@ public final class Node {
     private void startRoles(ControllerHost joined, RandomGenerator secretRandom) {
         ClusterView cluster = joined.clusterView();
         StatusReporter reporter = joined.statusReporter();
+        reporter.addCaughtUpCondition(() -> !isShuttingDown);
         if (config.hasRole(Role.SHARD)) {
             shardLanes.startShards(stores, cluster, reporter, config.memory().getBudget(Role.SHARD));
         }
@@ -100,14 +119,13 @@ public final class Node {
         }
         LocalViews views = startViews(cluster, reporter);
         AuditHost.start(runtime, cluster, config.memory().auditBytes());
-        Gateway gateway = new Gateway(
+        gateway = new Gateway(
                 runtime,
                 cluster,
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 secretRandom,
                 config.memory().getBudget(Role.GATEWAY));
-        clientAcceptor = gateway::accept;
         controller = joined;
     }
 

@@ -1,6 +1,7 @@
 package io.lockstep.server;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.ShardLane;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a {@link Node} on real threads, sockets and files. A node has no orderly shutdown: every stop is a crash. */
+/** Runs a {@link Node} on real threads, sockets and files. SIGTERM and SIGINT start a {@link GracefulShutdown}. */
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final Duration JOIN_POLL_INTERVAL = Duration.ofMillis(20);
@@ -69,6 +71,7 @@ public final class NodeProcess {
             runtime.listenForPeers(config.listen().peer());
             HttpService.start(
                     config.listen().http(), config.listen().sql(), config.clientTls(), node::isCaughtUp, metrics);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitShutdown(node), "shutdown"));
             LOG.info("Node {} is joining the cluster through {}", runtime.nodeId(), config.seeds());
             runtime.listenForClients(
                     config.listen().sql(),
@@ -81,6 +84,14 @@ public final class NodeProcess {
                     config.node().descriptor().sqlAddress());
             ThreadScheduling.configureThreads(config.loopCpus());
             Thread.currentThread().join();
+        }
+    }
+
+    private static void awaitShutdown(Node node) {
+        CountDownLatch finished = new CountDownLatch(1);
+        node.shutDown(finished::countDown);
+        if (!Uninterruptibles.awaitUninterruptibly(finished, GracefulShutdown.TIMEOUT.plusSeconds(1))) {
+            LOG.warn("Exiting before the end of the shutdown, because its event loop does not respond");
         }
     }
 

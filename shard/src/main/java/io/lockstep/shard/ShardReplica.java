@@ -156,6 +156,15 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public void prepareLeadershipTransfer(Runnable onPrepared) {
+        if (leader == null) {
+            onPrepared.run();
+        } else {
+            leader.drainTransactions(onPrepared);
+        }
+    }
+
+    @Override
     public SnapshotReader openSnapshot() {
         return new SnapshotExport(context.endpoint().loop(), context.store(), context.writer(), state);
     }

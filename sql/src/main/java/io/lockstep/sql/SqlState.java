@@ -88,6 +88,7 @@ public final class SqlState {
     public static final String CANT_CHANGE_RUNTIME_PARAM = "55P02";
     public static final String LOCK_NOT_AVAILABLE = "55P03";
     public static final String QUERY_CANCELED = "57014";
+    public static final String ADMIN_SHUTDOWN = "57P01";
     public static final String CANNOT_CONNECT_NOW = "57P03";
     public static final String IO_ERROR = "58030";
     public static final String SNAPSHOT_TOO_OLD = "72000";

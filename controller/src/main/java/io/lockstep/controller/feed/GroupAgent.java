@@ -53,9 +53,9 @@ final class GroupAgent {
             group.setTargetVoters(placement.targetVoters());
             if (transferCount < maxTransferCount
                     && hasReachedTarget(group, placement)
-                    && shouldTransfer(metadata, placement)) {
-                group.transferLeadership(placement.preferredLeaderId());
-                transferCount += group.isLeader() ? 0 : 1;
+                    && shouldTransfer(metadata, placement)
+                    && group.transferLeadership(placement.preferredLeaderId())) {
+                transferCount++;
             }
         }
     }

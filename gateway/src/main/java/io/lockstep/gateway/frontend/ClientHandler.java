@@ -34,6 +34,8 @@ final class ClientHandler implements FrontendHandler {
     private static final SqlError TIMED_OUT =
             new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
     private static final SqlError DISCONNECTED = new SqlError(SqlState.CONNECTION_FAILURE, "connection to client lost");
+    private static final SqlError SHUTTING_DOWN =
+            new SqlError(SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down");
     private static final SqlError IDLE_TOO_LONG = new SqlError(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
 
@@ -61,6 +63,17 @@ final class ClientHandler implements FrontendHandler {
                 session.cancellation().cancel(CANCELLED);
             }
         });
+    }
+
+    /** Closes the connection as soon as it has no running request and no open transaction. Thread-safe. */
+    void terminateWhenIdle() {
+        session.lane()
+                .loop()
+                .execute(() -> connection.setIdleListener(() -> {
+                    if (!session.transaction().isInBlock()) {
+                        connection.terminate(SHUTTING_DOWN);
+                    }
+                }));
     }
 
     @Override

@@ -15,11 +15,22 @@ public final class ClientRegistry {
     private final Map<Integer, Entry> clients = new ConcurrentHashMap<>();
     private final AtomicInteger lastProcessId = new AtomicInteger();
 
+    private volatile boolean isShuttingDown;
+
+    /** Refuses new sessions, and closes each existing one between two transactions. */
+    public void shutDown() {
+        isShuttingDown = true;
+        clients.values().forEach(entry -> entry.handler.terminateWhenIdle());
+    }
+
     public int size() {
         return clients.size();
     }
 
     int allocateProcessId() {
+        if (isShuttingDown) {
+            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down");
+        }
         if (clients.size() >= MAX_SESSION_COUNT) {
             throw new SqlException(
                     SqlState.TOO_MANY_CONNECTIONS, "too many clients: a node serves at most " + MAX_SESSION_COUNT);
@@ -33,6 +44,9 @@ public final class ClientRegistry {
 
     void add(int processId, int secretKey, ClientHandler handler) {
         clients.put(processId, new Entry(secretKey, handler));
+        if (isShuttingDown) {
+            handler.terminateWhenIdle();
+        }
     }
 
     void remove(int processId) {

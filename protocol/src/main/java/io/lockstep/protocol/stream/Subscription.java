@@ -119,7 +119,7 @@ public final class Subscription {
                 stalledTicks >= getStallTimeoutTicks() && status.endPosition().compareTo(position) > 0;
         boolean shouldSubscribe = nodeId == producerNodeId
                 ? !status.isSubscribed()
-                : nodeId == choosePreferredProducer()
+                : (nodeId == choosePreferredProducer() || shouldLeaveProducer())
                         && subscriber.producers().isUsable(nodeId)
                         && status.endPosition().compareTo(probedPosition) >= 0;
         if (confirmOutrun(nodeId, status) || endsStall || shouldSubscribe) {
@@ -165,7 +165,15 @@ public final class Subscription {
         } else if (subscriber.tickCount() % BUSY_PROBE_TICKS == 0
                 && isWaitingFarBehind(subscriber.getLatestCut() + 1)) {
             probeReplicasExcept(producerNodeId);
+        } else if (subscriber.tickCount() % STALLED_PROBE_TICKS == 0 && shouldLeaveProducer()) {
+            probeReplicasExcept(producerNodeId);
         }
+    }
+
+    /** A node that shuts down is recovering for a moment, which lets its subscribers move without a stall. */
+    private boolean shouldLeaveProducer() {
+        return !subscriber.producers().isUsable(producerNodeId)
+                && producerNodeIds.get().stream().anyMatch(subscriber.producers()::isUsable);
     }
 
     private void probeReplicasExcept(int excludedNodeId) {

@@ -42,6 +42,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
 
     private long publishedVoterTerm;
     private boolean leading;
+    private boolean preparingTransfer;
     private boolean caughtUp;
     private boolean changed;
     private boolean closed;
@@ -244,12 +245,34 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
-    public void transferLeadership(int nodeId) {
+    public boolean transferLeadership(int nodeId) {
         Leader leader = replica.leader();
-        if (leader != null) {
-            leader.transferLeadership(nodeId);
-            markChanged();
+        if (leader == null || preparingTransfer || !leader.canTransferTo(nodeId)) {
+            return false;
         }
+        preparingTransfer = true;
+        stateMachine.prepareLeadershipTransfer(() -> {
+            preparingTransfer = false;
+            if (!closed && leader.equals(replica.leader())) {
+                leader.transferLeadership(nodeId);
+                markChanged();
+            }
+        });
+        return true;
+    }
+
+    @Override
+    public void onSuccessorChosen(int nodeId) {
+        transferLeadership(nodeId);
+    }
+
+    void resign() {
+        state.resign();
+    }
+
+    boolean hasResigned() {
+        Leader leader = replica.leader();
+        return leader == null || leader.findSuccessor().isEmpty();
     }
 
     @Override

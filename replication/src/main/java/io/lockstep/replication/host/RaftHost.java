@@ -58,6 +58,8 @@ public final class RaftHost implements ReplicationHost {
     private @Nullable Cancellable passTimer;
     private long passTimerNanos;
     private volatile boolean recoveryFinished;
+    private volatile boolean resigning;
+    private volatile boolean resigned;
     private volatile boolean caughtUp = true;
 
     private RaftHost(NodeRuntime runtime, Address address, ReplicationOptions options, PeerLanes peerLanes) {
@@ -151,6 +153,16 @@ public final class RaftHost implements ReplicationHost {
     }
 
     @Override
+    public void resign() {
+        resigning = true;
+    }
+
+    @Override
+    public boolean hasResigned() {
+        return resigned;
+    }
+
+    @Override
     public boolean isCaughtUp() {
         return caughtUp;
     }
@@ -227,6 +239,10 @@ public final class RaftHost implements ReplicationHost {
 
     /** All groups tick together, so their heartbeats share one message per peer. */
     private void tick() {
+        if (resigning) {
+            groups.values().forEach(HostedGroup::resign);
+            resigned = groups.values().stream().allMatch(HostedGroup::hasResigned);
+        }
         List.copyOf(groups.values()).forEach(HostedGroup::tick);
         joiningGroupIds.removeIf(groupId -> groups.get(groupId).isCaughtUp());
         caughtUp = groups.keySet()

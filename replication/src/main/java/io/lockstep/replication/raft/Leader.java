@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -80,14 +81,30 @@ public final class Leader {
         membershipPlanner.setTargetVoters(voters);
     }
 
+    /** Returns a voter that could lead instead. Different groups prefer different voters. */
+    public Optional<Integer> findSuccessor() {
+        List<Integer> candidates =
+                state.voters().stream().filter(this::isCaughtUpFollower).toList();
+        return candidates.isEmpty()
+                ? Optional.empty()
+                : Optional.of(candidates.get(Math.floorMod(state.groupId, candidates.size())));
+    }
+
+    public boolean canTransferTo(int nodeId) {
+        return transferTarget == null
+                && isCaughtUpFollower(nodeId)
+                && state.voters().contains(nodeId);
+    }
+
+    private boolean isCaughtUpFollower(int nodeId) {
+        FollowerProgress follower = followers.get(nodeId);
+        return follower != null && follower.isCaughtUp();
+    }
+
     /** Raft thesis, section 3.10: stops proposing, and tells the target to campaign once it has the whole log. */
     public void transferLeadership(int nodeId) {
-        FollowerProgress target = followers.get(nodeId);
-        if (transferTarget == null
-                && target != null
-                && target.isCaughtUp()
-                && state.voters().contains(nodeId)) {
-            transferTarget = target;
+        if (canTransferTo(nodeId)) {
+            transferTarget = followers.get(nodeId);
             transferTicks = 0;
             state.listener.onLeadershipEnded();
         }
@@ -132,7 +149,9 @@ public final class Leader {
         boolean stalled = log.durableIndex() == durableIndexAtLastTick && log.durableIndex() < log.lastIndex();
         diskStallTicks = stalled ? diskStallTicks + 1 : 0;
         durableIndexAtLastTick = log.durableIndex();
-        if (transferTarget == null) {
+        if (transferTarget == null && state.isResigning()) {
+            findSuccessor().ifPresent(state.listener::onSuccessorChosen);
+        } else if (transferTarget == null) {
             changeMembership();
         } else if (++transferTicks > RaftTiming.TRANSFER_TICKS) {
             transferTarget = null;
@@ -183,7 +202,7 @@ public final class Leader {
         }
         Membership next = membershipPlanner.planNextMembership();
         if (next.equals(state.latestMembership())) {
-            membershipPlanner.chooseSuccessor().ifPresent(this::transferLeadership);
+            membershipPlanner.chooseSuccessor().ifPresent(state.listener::onSuccessorChosen);
         } else {
             appendEntry(NO_COMMAND, next);
             updateFollowers();

@@ -36,7 +36,7 @@ public sealed interface RaftMessage {
      *
      * @param verifiedIndex the end of the prefix that is known to match the leader's log
      * @param durableIndex how much of that prefix is fsynced
-     * @param electable whether the follower has recovered and has a usable state machine
+     * @param electable whether the follower has recovered, has a usable state machine, and is not about to stop
      */
     record AppendAccepted(
             int groupId, long term, long verifiedIndex, long durableIndex, long readRound, boolean electable)

@@ -175,7 +175,8 @@ public final class RaftReplica {
         if (message instanceof Append append) {
             checkState(leader == null, "%s found a second leader in term %s", state, state.term());
             becomeFollower();
-            follower.onAppend(senderId, append, recovery.isComplete() && state.listener.isStateUsable());
+            boolean acceptsLeadership = recovery.isComplete() && state.listener.isStateUsable() && !state.isResigning();
+            follower.onAppend(senderId, append, acceptsLeadership);
         } else if (message instanceof AppendAccepted accepted && leader != null) {
             leader.onAccepted(senderId, accepted);
         } else if (message instanceof AppendRejected rejected && leader != null) {

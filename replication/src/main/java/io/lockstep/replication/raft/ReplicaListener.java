@@ -7,6 +7,9 @@ public interface ReplicaListener {
     /** Signals that this replica may no longer accept proposals. */
     void onLeadershipEnded();
 
+    /** Signals that this leader is leaving, and that the voter {@code nodeId} can take over. Repeats every tick. */
+    void onSuccessorChosen(int nodeId);
+
     /** Signals that {@code nodeId} has discarded entries that this replica lacks. */
     void onSnapshotRequired(int nodeId);
 

@@ -30,6 +30,8 @@ public final class ReplicaState {
     /** Never decreases, and never exceeds the log's last index. */
     private long commitIndex;
 
+    private boolean resigning;
+
     /**
      * Creates the state of a new incarnation.
      *
@@ -53,6 +55,15 @@ public final class ReplicaState {
         this.random = random;
         this.listener = listener;
         this.commitIndex = log.baseIndex();
+    }
+
+    /** Makes this replica hand over its leadership and decline transfers. It still campaigns after a timeout. */
+    public void resign() {
+        resigning = true;
+    }
+
+    boolean isResigning() {
+        return resigning;
     }
 
     public long term() {

@@ -207,6 +207,11 @@ public final class ShardLeader {
         transactions.abortIdleTransactions();
     }
 
+    /** Runs {@code onDrained} once no interactive transaction is open, or after a timeout. New ones wait until then. */
+    public void drainTransactions(Runnable onDrained) {
+        transactions.drain(onDrained);
+    }
+
     /** Drops the open transactions, and tells the waiting clients to find the next leader. */
     public void close() {
         log.close();

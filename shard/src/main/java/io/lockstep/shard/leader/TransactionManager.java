@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,16 +13,20 @@ import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The transactions of one leader between their steps: their locks, their memory, and their end by rollback or timeout. */
 final class TransactionManager {
     private static final int SMALL_TRANSACTION_BYTES = 8 << 10;
     private static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(5);
     private static final long IDLE_TIMEOUT_NANOS = MINUTES.toNanos(10);
+    private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+    private static final long DRAIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
     private static final SqlError TRANSACTION_LOST = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
             "the transaction was rolled back because its shard changed leader or it stayed idle while holding its lock");
@@ -35,6 +40,9 @@ final class TransactionManager {
 
     /** Idle transactions that have given up their lock, by shard key. They can resume until their tables are used under that key. */
     private final SetMultimap<ByteKey, Transaction> suspendedTransactions = LinkedHashMultimap.create();
+
+    /** During a drain, the first steps of new interactive transactions. Admission limits their size. */
+    private @Nullable List<Runnable> deferredStarts;
 
     TransactionManager(
             int shardId, LeaderServices services, LeaderLog log, BiConsumer<ActiveRequest, ShardResult> responder) {
@@ -53,7 +61,10 @@ final class TransactionManager {
         }
         Transaction.Id id = new Transaction.Id(request.message.clientId(), operation.transactionId());
         Transaction transaction = openTransactions.get(id);
-        if (transaction == null && operation.keptStatementCount() < 0) {
+        boolean startsTransaction = transaction == null && operation.keptStatementCount() < 0;
+        if (startsTransaction && deferredStarts != null) {
+            deferredStarts.add(() -> execute(request, operation, plans));
+        } else if (startsTransaction) {
             transaction = new Transaction(id, operation.shardKeys());
             openTransactions.put(id, transaction);
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
@@ -62,6 +73,27 @@ final class TransactionManager {
         } else {
             transaction.writeSet.rollbackTo(Math.max(0, operation.keptStatementCount()));
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
+        }
+    }
+
+    void drain(Runnable onDrained) {
+        List<Runnable> starts = new ArrayList<>();
+        deferredStarts = starts;
+        awaitOpenTransactions(services.loop.nowNanos() + DRAIN_TIMEOUT_NANOS, () -> {
+            deferredStarts = null;
+            onDrained.run();
+            // If the leadership has ended, the clients repeat these requests to the next leader.
+            if (!stepContext.log().isClosed()) {
+                starts.forEach(Runnable::run);
+            }
+        });
+    }
+
+    private void awaitOpenTransactions(long deadlineNanos, Runnable onEnded) {
+        if (openTransactions.isEmpty() || services.loop.nowNanos() - deadlineNanos >= 0) {
+            onEnded.run();
+        } else {
+            services.loop.schedule(DRAIN_POLL_INTERVAL_NANOS, () -> awaitOpenTransactions(deadlineNanos, onEnded));
         }
     }
 

@@ -206,11 +206,7 @@ class RoutingDriverIT {
                 addPayment(connection, account);
                 assertThat(queryLong(connection, READ, account)).isEqualTo(1);
             }
-            String primaryUrl = connection.getMetaData().getURL();
-            cluster.killNode(IntStream.range(0, 3)
-                    .filter(nodeId -> primaryUrl.contains(":" + cluster.getSqlPort(nodeId) + "/"))
-                    .findFirst()
-                    .orElseThrow());
+            cluster.killNode(findPrimaryNodeId(connection));
             for (long account = 100; account < 130; account++) {
                 read.setLong(1, account);
                 assertThat(read.executeQuery().next()).isTrue();
@@ -220,6 +216,37 @@ class RoutingDriverIT {
         } finally {
             cluster.startStoppedNodes();
         }
+    }
+
+    @Test
+    void writesSurviveTheShutdownOfThePrimaryNode() throws Exception {
+        long account = 7000;
+        try (Connection connection = connect("")) {
+            int nodeId = findPrimaryNodeId(connection);
+            ProcessHandle process = ProcessHandle.of(
+                            cluster.getStatus().get(nodeId).get("pid").asLong())
+                    .orElseThrow();
+            process.destroy();
+            int paymentCount = 0;
+            // A process that has ended has no command line, even before its parent reaps it.
+            for (; process.info().commandLine().isPresent() || paymentCount < 30; paymentCount++) {
+                addPayment(connection, account);
+            }
+            assertThat(queryLong(connection, READ, account)).isEqualTo(paymentCount);
+            assertThat(cluster.directory().resolve("node-" + nodeId + ".log"))
+                    .content()
+                    .contains("has shut down");
+        } finally {
+            cluster.startStoppedNodes();
+        }
+    }
+
+    private static int findPrimaryNodeId(Connection connection) throws SQLException {
+        String primaryUrl = connection.getMetaData().getURL();
+        return IntStream.range(0, 3)
+                .filter(nodeId -> primaryUrl.contains(":" + cluster.getSqlPort(nodeId) + "/"))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Leaders move, and the driver caches node states for some seconds, so each attempt fetches a route for new SQL. */

@@ -87,7 +87,11 @@ final class ClusterScenario {
             } else {
                 runIntoNextWrite();
                 workload.faultInjected = true;
-                faults.injectFault();
+                if (simulation.drawBoolean(0.08)) {
+                    cluster.shutDownNode(simulation.drawElement(cluster.nodeIds()));
+                } else {
+                    faults.injectFault();
+                }
             }
         }
     }

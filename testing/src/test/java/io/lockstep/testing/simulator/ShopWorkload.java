@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 final class ShopWorkload {
     /** The errors that a fault may cause. Any other fails the run. */
     private static final Set<String> TRANSIENT_ERRORS =
-            Set.of(SqlClient.CONNECTION_FAILURE, "08007", "40001", "53000", "55P03", "57P03", "72000");
+            Set.of(SqlClient.CONNECTION_FAILURE, "08007", "40001", "53000", "55P03", "57P01", "57P03", "72000");
 
     private static final int RECENT_ID_COUNT = 3;
 

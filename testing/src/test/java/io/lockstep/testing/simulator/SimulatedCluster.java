@@ -1,6 +1,7 @@
 package io.lockstep.testing.simulator;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.NodeDescriptor;
@@ -110,11 +111,16 @@ final class SimulatedCluster {
     }
 
     Response executeAndWait(int nodeId, Duration timeout, String... statements) {
-        List<Response> responses = new ArrayList<>();
         SqlClient client = new SqlClient(this, nodeId);
+        Response response = executeAndWait(client, timeout, statements);
+        client.close();
+        return response;
+    }
+
+    Response executeAndWait(SqlClient client, Duration timeout, String... statements) {
+        List<Response> responses = new ArrayList<>();
         client.execute(Arrays.stream(statements).map(Statement::new).toList(), timeout, responses::add);
         simulation.runUntil(() -> !responses.isEmpty(), timeout);
-        client.close();
         return responses.getFirst();
     }
 
@@ -144,6 +150,15 @@ final class SimulatedCluster {
             nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config, simulation.random()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Does what SIGTERM does. The process ends within a few seconds. */
+    void shutDownNode(int nodeId) {
+        SimulatedNode machine = simulation.node(nodeId);
+        if (machine.isRunning()) {
+            LOG.info("At {} ms: shutdown of node {}", NANOSECONDS.toMillis(simulation.nowNanos()), nodeId);
+            getNode(nodeId).shutDown(machine::kill);
         }
     }
 
