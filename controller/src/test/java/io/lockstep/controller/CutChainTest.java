@@ -147,7 +147,7 @@ class CutChainTest {
                 ranges.add(cluster.startCall(
                         3,
                         (client, onValue, onError) ->
-                                client.allocateSequenceRange(Catalog.FIRST_ID, 0, 1, onValue::accept, onError)));
+                                client.allocateSequenceRange(Catalog.FIRST_ID, 1, onValue::accept, onError)));
                 simulation.runFor(Duration.ofMillis(20));
             }
         }

@@ -123,7 +123,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 Long value = manifest.sequenceValues().get(sequence.name());
                 if (value != null) {
                     setValue.setString(1, Database.quoteIdentifier(sequence.name()));
-                    setValue.setLong(2, value);
+                    // The value of an exhausted sequence is its bound, which setval may refuse.
+                    setValue.setLong(2, sequence.roundToGeneratedValue(value));
                     setValue.execute();
                 }
             }

@@ -64,9 +64,9 @@ final class CommandExecutor {
 
     private long computeValue(int nodeId, ControllerCommand command) {
         return switch (command) {
-            case ControllerCommand.AllocateSequenceRange(int sequenceId, long minimum, int count) ->
+            case ControllerCommand.AllocateSequenceRange(int sequenceId, int count) ->
                 draft.allocateRange(
-                        draft.metadata().catalog().getSequence(sequenceId).id(), minimum, count);
+                        draft.metadata().catalog().getSequence(sequenceId).id(), Long.MIN_VALUE, count);
             case ControllerCommand.TryLock(long sessionId, String key, boolean shared) ->
                 sessions.tryLock(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared)) ? 1 : 0;
             case ControllerCommand.OpenChangeFeed(long sessionId, int relationId, long startCut) ->

@@ -93,7 +93,7 @@ final class SideEffectFunctions {
         return publishSequence(session, sequence)
                 .thenCompose(_ -> session.<Long>call((onResult, onError) -> session.lane()
                         .controller()
-                        .allocateSequenceRange(sequence.id(), Long.MIN_VALUE, rangeSize, onResult::accept, onError)))
+                        .allocateSequenceRange(sequence.id(), rangeSize, onResult::accept, onError)))
                 .thenApply(first -> {
                     cache.addRange(sequence.id(), first, rangeSize, nowNanos);
                     return recordValue(session, sequence, sequence.getValue(first));

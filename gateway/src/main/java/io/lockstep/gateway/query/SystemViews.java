@@ -127,7 +127,7 @@ public final class SystemViews {
                     Sequence sequence = sequences.next();
                     return session.<Long>call((onResult, onError) -> session.lane()
                                     .controller()
-                                    .allocateSequenceRange(sequence.id(), 0, 0, onResult::accept, onError))
+                                    .allocateSequenceRange(sequence.id(), 0, onResult::accept, onError))
                             .thenAccept(count -> rows.add(
                                     createRow(sequence.name(), count == 0 ? null : computeLastValue(sequence, count))));
                 })

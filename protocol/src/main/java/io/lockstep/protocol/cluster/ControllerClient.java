@@ -106,13 +106,9 @@ public final class ControllerClient {
         execute(new ControllerCommand.AlterSystem(name, value), _ -> onDone.run(), onError);
     }
 
-    /**
-     * Reserves {@code count} consecutive arguments for {@code Sequence.getValue}, none below {@code minimumCallCount},
-     * and returns the first.
-     */
-    public void allocateSequenceRange(
-            int sequenceId, long minimumCallCount, int count, LongConsumer onAllocated, Consumer<SqlError> onError) {
-        execute(new ControllerCommand.AllocateSequenceRange(sequenceId, minimumCallCount, count), onAllocated, onError);
+    /** Reserves {@code count} consecutive arguments for {@code Sequence.getValue}, and returns the first. */
+    public void allocateSequenceRange(int sequenceId, int count, LongConsumer onAllocated, Consumer<SqlError> onError) {
+        execute(new ControllerCommand.AllocateSequenceRange(sequenceId, count), onAllocated, onError);
     }
 
     /** Sets where the next range of a sequence starts, as {@code setval} does. */

@@ -21,7 +21,7 @@ public sealed interface ControllerCommand {
 
     record AlterSystem(String name, String value) implements ControllerCommand {}
 
-    record AllocateSequenceRange(int sequenceId, long minimumCallCount, int count) implements ControllerCommand {}
+    record AllocateSequenceRange(int sequenceId, int count) implements ControllerCommand {}
 
     record SetSequenceCallCount(int sequenceId, long callCount) implements ControllerCommand {}
 

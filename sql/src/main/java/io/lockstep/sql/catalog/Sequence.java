@@ -36,6 +36,12 @@ public record Sequence(
         return value.longValue();
     }
 
+    /** Rounds {@code value} toward {@code start}, to a value that the sequence can generate. */
+    public long roundToGeneratedValue(long value) {
+        BigInteger distance = BigInteger.valueOf(value).subtract(BigInteger.valueOf(start));
+        return value - distance.remainder(BigInteger.valueOf(increment)).longValue();
+    }
+
     Sequence withIdentity(int newId, String newName, int newOwnerTableId) {
         return new Sequence(newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn);
     }

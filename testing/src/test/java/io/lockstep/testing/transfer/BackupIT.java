@@ -30,12 +30,14 @@ class BackupIT {
         try (TestCluster source = TestCluster.start("--shards", "4");
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             createSchema(source);
+            assertSequenceIsExhausted(source);
             AtomicBoolean stopped = new AtomicBoolean();
             Future<Integer> writer = executor.submit(() -> writeChain(source, stopped));
             Commands.Result backup = run("backup", source);
             stopped.set(true);
             backup.requireSuccess();
             assertThat(writer.get()).isGreaterThan(2);
+            assertThat(LatestRows.queryRow(source, "SELECT nextval('rewound')")).isEqualTo("11");
             oldToken = LatestRows.queryRow(source, "SHOW lockstep.token");
         }
         try (TestCluster target = TestCluster.start("--shards", "7")) {
@@ -49,6 +51,8 @@ class BackupIT {
                     .isEqualTo("tab\tand\\slash|5");
             assertThat(LatestRows.queryRow(target, "INSERT INTO memos (body) VALUES ('new') RETURNING id > 1"))
                     .isEqualTo("t");
+            assertSequenceIsExhausted(target);
+            assertThat(LatestRows.queryRow(target, "SELECT nextval('rewound')")).isEqualTo("11");
             assertThatThrownBy(() -> target.execute("INSERT INTO links VALUES (-1, -2)"))
                     .hasMessageContaining("foreign key");
             assertThatThrownBy(() -> target.execute("SET lockstep.token = '" + oldToken + "'"))
@@ -71,6 +75,9 @@ class BackupIT {
                 "ALTER TABLE notes DROP COLUMN obsolete",
                 "ALTER TABLE notes ADD COLUMN added integer DEFAULT 5",
                 "ALTER TABLE notes RENAME TO memos",
+                "CREATE SEQUENCE exhausted INCREMENT 10 MAXVALUE 15",
+                "CREATE SEQUENCE rewound START 100 MINVALUE 1",
+                "SELECT setval('exhausted', 11), setval('rewound', 10)",
                 "CREATE USER reader PASSWORD 'example-password'");
     }
 
@@ -84,6 +91,11 @@ class BackupIT {
             }
             return rowCount;
         }
+    }
+
+    private static void assertSequenceIsExhausted(TestCluster cluster) {
+        assertThatThrownBy(() -> cluster.execute("SELECT nextval('exhausted')"))
+                .hasMessageContaining("reached maximum value");
     }
 
     private void assertCorruptionIsRefused(TestCluster target) throws IOException {
