@@ -11,8 +11,7 @@ public final class UrlOption {
             defaultValue = "${env:LOCKSTEP_URL}",
             showDefaultValue = Visibility.NEVER,
             paramLabel = "URL",
-            description =
-                    "A libpq URL with one or several hosts. LOCKSTEP_URL or PGPASSWORD keeps the password off the command line.")
+            description = "A libpq URL with one or several hosts. Default: LOCKSTEP_URL.")
     String url;
 
     public DatabaseUrl parseUrl() {

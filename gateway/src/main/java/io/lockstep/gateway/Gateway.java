@@ -55,14 +55,12 @@ public final class Gateway {
      *
      * @param viewClients creates the client of a lane, and is called on that lane's loop
      * @param shardClients the same for shards
-     * @param secretRandom the thread-safe source of nonces, salts and cancel keys: a {@code SecureRandom} in production
      */
     public Gateway(
             NodeRuntime runtime,
             ClusterView cluster,
             IntFunction<ViewClient> viewClients,
             IntFunction<ShardClient> shardClients,
-            RandomGenerator secretRandom,
             long memoryBytes) {
         this.runtime = runtime;
         this.cluster = cluster;
@@ -75,7 +73,6 @@ public final class Gateway {
                 new MemoryPool(memoryBytes / 2),
                 scanPermits,
                 new SequenceCache(),
-                secretRandom,
                 runtime.loop(0).wallClockMicros());
         this.largeMessageBytes =
                 new Semaphore(Math.clamp(memoryBytes / 4, 2 * PgConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));

@@ -99,6 +99,16 @@ public final class PgConnection implements ConnectionHandler {
         }
     }
 
+    /** Returns whether the current message is of the extended protocol, and is not directly followed by a received Sync. */
+    public boolean isInPipeline() {
+        boolean[] isSyncNext = {false};
+        input.peekMessages(new MessageReader(), type -> {
+            isSyncNext[0] = type == 'S';
+            return false;
+        });
+        return messageType != 'Q' && !isSyncNext[0];
+    }
+
     /** Sends all output, and runs {@code listener} once the client can take more, which may be at once. */
     public void drain(Runnable listener) {
         flushNow();

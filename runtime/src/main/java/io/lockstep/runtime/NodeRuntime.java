@@ -1,6 +1,7 @@
 package io.lockstep.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
 
 /** Everything nondeterministic that the roles of one node may use, so that a simulator can replace it. */
 public interface NodeRuntime {
@@ -19,6 +20,9 @@ public interface NodeRuntime {
     Disk disk();
 
     MeterRegistry metrics();
+
+    /** Returns the thread-safe source of values that clients must not predict: salts, nonces, cancel keys and UUIDs. */
+    RandomGenerator secretRandom();
 
     /** Stops the node as a crash would, for faults after which its state cannot be trusted. */
     void halt(Throwable cause);

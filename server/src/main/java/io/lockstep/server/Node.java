@@ -20,7 +20,6 @@ import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
 import java.io.IOException;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the roles of one node. The same class runs in a real process and in the simulator. */
@@ -43,12 +42,8 @@ public final class Node {
 
     /**
      * Recovers from disk and starts joining the cluster. Call it before the loops run.
-     *
-     * @param secretRandom the thread-safe source of salts, nonces and cancel keys
      */
-    public static Node start(
-            NodeRuntime runtime, StateStoreFactory stores, NodeConfig config, RandomGenerator secretRandom)
-            throws IOException {
+    public static Node start(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config) throws IOException {
         Node node = new Node(runtime, stores, config);
         ClusterBootstrap bootstrap = new ClusterBootstrap(
                 config.seedIds(),
@@ -58,11 +53,7 @@ public final class Node {
                 config.replication().acceptDataLoss(),
                 config.replication().lostNodeIds());
         ControllerHost.start(
-                runtime,
-                node.shardLanes.replicationHosts(),
-                bootstrap,
-                config.descriptor(),
-                joined -> node.startRoles(joined, secretRandom));
+                runtime, node.shardLanes.replicationHosts(), bootstrap, config.descriptor(), node::startRoles);
         return node;
     }
 
@@ -104,7 +95,7 @@ public final class Node {
                         .anyMatch(node -> node.hasRole(Role.GATEWAY) && node.isUp());
     }
 
-    private void startRoles(ControllerHost joined, RandomGenerator secretRandom) {
+    private void startRoles(ControllerHost joined) {
         ClusterView cluster = joined.clusterView();
         StatusReporter reporter = joined.statusReporter();
         reporter.addCaughtUpCondition(() -> !isShuttingDown);
@@ -124,7 +115,6 @@ public final class Node {
                 cluster,
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
-                secretRandom,
                 config.memory().getBudget(Role.GATEWAY));
         controller = joined;
     }

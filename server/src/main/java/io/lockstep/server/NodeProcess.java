@@ -23,7 +23,6 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -65,8 +64,7 @@ public final class NodeProcess {
                     runtime,
                     new RocksStateStoreFactory(
                             directory.resolve("stores"), config.memory().stateStoreBytes()),
-                    config.node().withShardLaneCount(claimed.shardLaneCount()),
-                    new SecureRandom());
+                    config.node().withShardLaneCount(claimed.shardLaneCount()));
             runtime.start();
             runtime.listenForPeers(config.listen().peer());
             HttpService.start(

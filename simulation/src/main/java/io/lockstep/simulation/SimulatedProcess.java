@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** The {@link NodeRuntime} of one process start. Once the process has ended, none of its tasks runs. */
 public final class SimulatedProcess implements NodeRuntime {
@@ -60,6 +61,11 @@ public final class SimulatedProcess implements NodeRuntime {
     @Override
     public MeterRegistry metrics() {
         return metrics;
+    }
+
+    @Override
+    public RandomGenerator secretRandom() {
+        return simulation.random();
     }
 
     @Override

@@ -85,7 +85,7 @@ public final class ClusterCommand {
             LocalCluster cluster = LocalCluster.configure(directory.path, options);
             cluster.start(dataLoss);
             printStatus(cluster);
-            System.out.println("Connect with: psql \"$(cat " + cluster.urlFile() + ")\"");
+            System.out.println("Connect with: . " + cluster.environmentFile() + " && psql");
             return 0;
         }
     }

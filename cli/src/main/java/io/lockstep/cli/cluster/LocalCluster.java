@@ -92,7 +92,7 @@ public final class LocalCluster {
                 new LocalCluster(Files.createDirectories(directory).toRealPath(), settings);
         var _ = cluster.getNodeMemory();
         if (!exists) {
-            for (String name : List.of("password", "cluster-secret", "url")) {
+            for (String name : List.of("password", "cluster-secret", "url", "env")) {
                 checkArgument(
                         !Files.exists(directory.resolve(name)),
                         "a new cluster would overwrite %s; choose another --data-dir",
@@ -103,6 +103,9 @@ public final class LocalCluster {
         }
         if (!hasData) {
             writePrivateFile(cluster.urlFile(), formatUrl(cluster.readPassword(), cluster.nodes.subList(0, 1)));
+        }
+        if (!hasData || !Files.exists(cluster.environmentFile())) {
+            cluster.writeEnvironmentFile();
         }
         if (!exists || !options.isEmpty()) {
             PropertyFiles.write(directory.resolve(SETTINGS_FILE), settings);
@@ -116,6 +119,18 @@ public final class LocalCluster {
 
     public Path urlFile() {
         return directory.resolve("url");
+    }
+
+    /** Returns the shell script that points psql and lockstep at this cluster, with no password on a command line. */
+    public Path environmentFile() {
+        return directory.resolve("env");
+    }
+
+    private void writeEnvironmentFile() throws IOException {
+        writePrivateFile(
+                environmentFile(), """
+                export PGHOST=%s PGPORT=%s PGUSER=lockstep PGDATABASE=lockstep PGPASSWORD=%s
+                export LOCKSTEP_URL=%s""".formatted(HOST, nodes.getFirst().sqlPort(), readPassword(), readMultiHostUrl()));
     }
 
     /** Returns a URL that names every node. */

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +117,8 @@ public record LocalNode(Path clusterDirectory, int id, int sqlPort, int peerPort
         builder.environment().put("LOCKSTEP_SKIP_BUILD", "1");
         config.stringPropertyNames().forEach(name -> builder.environment().remove(NodeDefaults.toVariableName(name)));
         Process process = builder.start();
+        // An audit logs the rows that differ.
+        Files.setPosixFilePermissions(resolveFile(".log"), PosixFilePermissions.fromString("rw-------"));
         Files.writeString(resolveFile(".pid"), process.pid() + "\n");
         return process;
     }

@@ -61,7 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
 
         if (keepsRunning) {
             Runtime.getRuntime().removeShutdownHook(interruptHandler);
-            System.out.printf("SQL:     psql \"$(cat %s)\"%n", cluster.urlFile());
+            System.out.printf("SQL:     . %s && psql%n", cluster.environmentFile());
             System.out.printf(
                     "Console: http://127.0.0.1:%d (user lockstep, password in %s)%n",
                     cluster.nodes().getFirst().httpPort(), directory.resolve("password"));

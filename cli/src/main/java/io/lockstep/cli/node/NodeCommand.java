@@ -24,7 +24,6 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -255,8 +254,9 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private static String readSecret(String name, @Nullable Path file) throws IOException {
-        String secret =
-                file != null ? Files.readString(file).strip() : Strings.nullToEmpty(NodeDefaults.readEnvironment(name));
+        String secret = file != null
+                ? PropertyFiles.readText(file).strip()
+                : Strings.nullToEmpty(NodeDefaults.readEnvironment(name));
         checkArgument(
                 !secret.isEmpty(),
                 "a node authenticates its clients and peers: give --%s-file or set %s",

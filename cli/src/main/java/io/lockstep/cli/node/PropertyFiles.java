@@ -16,9 +16,14 @@ public final class PropertyFiles {
 
     public static Properties read(Path file) throws IOException {
         Properties properties = new Properties();
-        properties.load(new StringReader(CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(file))));
+        properties.load(new StringReader(readText(file)));
         properties.replaceAll((_, value) -> value.toString().strip());
         return properties;
+    }
+
+    /** Reads UTF-8 text without the byte-order mark that some editors add. */
+    static String readText(Path file) throws IOException {
+        return CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(file));
     }
 
     /** Replaces {@code file} atomically, because an empty file would read as the default settings. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,9 @@ class LocalClusterTest {
         LocalCluster.configure(directory, Map.of("port", "6000"));
         LocalCluster cluster = LocalCluster.configure(directory, Map.of("port", "7000"));
         assertThat(Files.readString(cluster.urlFile())).contains(":7000/");
+        assertThat(Files.readString(cluster.environmentFile())).contains("PGPORT=7000 ");
+        assertThat(Files.getPosixFilePermissions(cluster.environmentFile()))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
         Files.createDirectory(directory.resolve("node-1"));
 

@@ -60,7 +60,7 @@ public final class LaneBackend implements Backend {
 
     @Override
     public RandomGenerator secretRandom() {
-        return lane.resources().secretRandom();
+        return lane.runtime().secretRandom();
     }
 
     @Override

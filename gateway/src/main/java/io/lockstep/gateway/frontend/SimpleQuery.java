@@ -14,6 +14,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.parser.SqlText;
 import io.lockstep.sql.type.TextFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,17 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
         if (entries.isEmpty()) {
             BackendMessages.writeEmptyQueryResponse(session.output());
         }
-        return entries.size() == 1
-                ? executeEntry(entries.getFirst())
-                : Futures.forEach(
-                        entries,
-                        entry -> executeEntry(entry)
-                                .thenCompose(_ -> executor.flushWritesIfFull())
-                                .thenCompose(_ -> session.drainOutputIfFull()));
+        return entries.size() == 1 ? executeEntry(entries.getFirst()) : executeEntries(entries.iterator());
+    }
+
+    private CompletableFuture<Void> executeEntries(Iterator<Entry> entries) {
+        return Futures.repeatWhile(entries::hasNext, () -> {
+            Entry entry = entries.next();
+            session.transaction().setContinuedByQuery(entries.hasNext());
+            return executeEntry(entry)
+                    .thenCompose(_ -> executor.flushWritesIfFull())
+                    .thenCompose(_ -> session.drainOutputIfFull());
+        });
     }
 
     private Entry parseEntry(String sql) {

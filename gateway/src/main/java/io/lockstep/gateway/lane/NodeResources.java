@@ -2,7 +2,6 @@ package io.lockstep.gateway.lane;
 
 import io.lockstep.sql.executor.MemoryPool;
 import java.util.concurrent.Semaphore;
-import java.util.random.RandomGenerator;
 
 /**
  * What all sessions of a node share. Thread-safe.
@@ -14,5 +13,5 @@ public record NodeResources(
         MemoryPool queryMemory,
         Semaphore scanPermits,
         SequenceCache sequences,
-        RandomGenerator secretRandom,
+
         long startTimeMicros) {}

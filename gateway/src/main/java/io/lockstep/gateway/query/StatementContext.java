@@ -59,6 +59,11 @@ public final class StatementContext implements EvaluationContext {
     }
 
     @Override
+    public RandomGenerator getSecretRandom() {
+        return session.lane().runtime().secretRandom();
+    }
+
+    @Override
     public ZoneId getTimeZone() {
         return session.settings().timeZone();
     }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.Lane;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.LinkedHashSet;
@@ -17,7 +19,12 @@ public final class AdvisoryLocks {
     private static final int MAX_LOCK_COUNT = 1024;
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+    private static final SqlError LOCKS_LOST = new SqlError(
+            SqlState.CONNECTION_FAILURE,
+            "terminating connection because its advisory locks may have expired while the node had no contact with the controller");
+
     private final Session session;
+    private final LockWatchdog watchdog;
     private final Multiset<String> sessionLocks = LinkedHashMultiset.create();
     private final Set<String> transactionLocks = new LinkedHashSet<>();
     /** Requests are sent one at a time, so that a late unlock cannot release a newer acquisition. */
@@ -25,6 +32,13 @@ public final class AdvisoryLocks {
 
     AdvisoryLocks(Session session) {
         this.session = session;
+        Lane lane = session.lane();
+        watchdog = new LockWatchdog(
+                lane.loop(),
+                () -> !sessionLocks.isEmpty() || !transactionLocks.isEmpty(),
+                () -> lane.cluster().isConnected()
+                        && lane.cluster().metadata().isLive(lane.runtime().nodeId()),
+                () -> session.connection().terminate(LOCKS_LOST));
     }
 
     public CompletableFuture<Boolean> tryLock(String key, boolean isTransactionScoped) {
@@ -40,6 +54,7 @@ public final class AdvisoryLocks {
                 releaseIfUnused(key);
             } else if (isAcquired) {
                 (isTransactionScoped ? transactionLocks : sessionLocks).add(key);
+                watchdog.start();
             }
             session.cancellation().throwIfCancelled();
             return isAcquired;

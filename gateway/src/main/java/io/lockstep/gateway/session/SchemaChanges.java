@@ -47,13 +47,17 @@ public final class SchemaChanges {
 
     /** Publishes the changes so far, ahead of COMMIT. */
     public CompletableFuture<Void> publishEarly() {
+        Transaction transaction = session.transaction();
+        if (!transaction.isInBlock() && session.settings().isPerKey()) {
+            return transaction.commitWritesEarly().thenCompose(_ -> publish()).thenRun(transaction::recordSchemaCommit);
+        }
         Catalog before = steps.get(publishedCount).before;
         Catalog after = getLocalCatalog();
         if (!CatalogUndo.isReversible(before, after)) {
             throw new SqlException(
                             SqlState.ACTIVE_SQL_TRANSACTION,
-                            "cannot access a changed relation after DROP, TRUNCATE or a type change in the same transaction block")
-                    .withHint("Commit the schema change first.");
+                            "cannot access a changed relation after DROP, TRUNCATE or a type change in the same transaction")
+                    .withHint("Run COMMIT after the schema change.");
         }
         // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
         boolean abortsRowChanges = changesUsedTable();
@@ -106,8 +110,10 @@ public final class SchemaChanges {
         }
         boolean isReversible = CatalogUndo.isReversible(steps.get(publishedCount).before, getLocalCatalog());
         if (followsRowChanges && (!isReversible || changesUsedTable())) {
-            return commitRows
-                    .get()
+            // The checks see the transaction's own rows, so only a concurrent write can violate a constraint
+            // afterwards.
+            return Futures.forEach(listValidations(), Validation::checkRows)
+                    .thenCompose(_ -> commitRows.get())
                     .thenRun(compensations::clear)
                     .thenCompose(_ -> runAfterPartialCommit(this::publish, "the transaction's row changes"));
         }
@@ -169,14 +175,15 @@ public final class SchemaChanges {
         CatalogChange change =
                 new CatalogChange.Batch(Stream.concat(batch.stream().map(Step::change), lockChanges.stream())
                         .toList());
-        return SchemaPublisher.publish(
-                        session,
-                        change,
-                        batch.getFirst().before,
-                        batch.stream()
-                                .flatMap(step -> step.validations.stream())
-                                .toList())
+        return SchemaPublisher.publish(session, change, batch.getFirst().before, listValidations())
                 .thenRun(() -> publishedCount += batch.size());
+    }
+
+    private List<Validation> listValidations() {
+        return steps.stream()
+                .skip(publishedCount)
+                .flatMap(step -> step.validations.stream())
+                .toList();
     }
 
     private static CompletableFuture<Void> runAfterPartialCommit(

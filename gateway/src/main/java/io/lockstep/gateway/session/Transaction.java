@@ -39,6 +39,7 @@ public final class Transaction {
 
     private boolean hasCommittedEarly;
     private boolean hasCommittedSchema;
+    private boolean isContinuedByQuery;
 
     Transaction(Session session) {
         this.session = session;
@@ -56,6 +57,16 @@ public final class Transaction {
 
     public boolean isInBlock() {
         return isInBlock;
+    }
+
+    /** Records whether the query string has statements after the current one. */
+    public void setContinuedByQuery(boolean isContinued) {
+        isContinuedByQuery = isContinued;
+    }
+
+    /** Returns whether this transaction may have statements after the current one, even outside a block. */
+    public boolean mayContinue() {
+        return isInBlock || isContinuedByQuery || session.connection().isInPipeline();
     }
 
     public boolean isFailed() {
@@ -294,6 +305,7 @@ public final class Transaction {
         schemaChanges = null;
         hasCommittedEarly = false;
         hasCommittedSchema = false;
+        isContinuedByQuery = false;
         CompletableFuture<Void> release = tableLocks.releaseAll();
         return release.isDone()
                 ? session.releaseTransactionLocks()

@@ -15,6 +15,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Expression;
@@ -39,7 +40,13 @@ final class AdminCommands {
         List<SchemaPublisher.Validation> validations =
                 Lists.transform(ddl.rowChecks(), check -> () -> checkRows(session, check));
         Transaction transaction = session.transaction();
-        if (transaction.isInBlock()) {
+        // Rows must survive the failure of a later statement, so their removal waits for the commit even outside a
+        // block.
+        if (transaction.isInBlock()
+                || transaction.hasUnpublishedSchema()
+                || (transaction.mayContinue()
+                        && !session.settings().isPerKey()
+                        && CatalogUndo.discardsData(catalog, catalog.apply(change)))) {
             transaction.getSchemaChanges().add(catalog, change, validations);
             return Futures.DONE;
         }
@@ -71,8 +78,7 @@ final class AdminCommands {
         }
         String verifier = password == null || ScramVerifier.tryDecode(password) != null
                 ? password
-                : ScramVerifier.fromPassword(
-                                password, session.lane().resources().secretRandom())
+                : ScramVerifier.fromPassword(password, session.lane().runtime().secretRandom())
                         .encode();
         CatalogChange change = user.isNew()
                 ? new CatalogChange.CreateUser(

@@ -19,12 +19,14 @@ import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private final PeerNetwork network;
     private final Disk disk;
     private final MeterRegistry metrics;
+    private final RandomGenerator secretRandom = new SecureRandom();
 
     public SystemRuntime(PeerSettings peerSettings, int loopCount, Disk disk, MeterRegistry metrics) {
         checkArgument(
@@ -110,6 +113,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     @Override
     public MeterRegistry metrics() {
         return metrics;
+    }
+
+    @Override
+    public RandomGenerator secretRandom() {
+        return secretRandom;
     }
 
     @Override

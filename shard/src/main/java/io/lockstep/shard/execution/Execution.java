@@ -28,6 +28,7 @@ public final class Execution {
     private final List<CompiledPlan> plans;
     private final WriteSet writeSet;
     private final RandomGenerator random;
+    private final RandomGenerator secretRandom;
     private final int firstStatementIndex;
     private final List<StatementResult> results = new ArrayList<>();
     private final List<RemoteReference> remoteReferences = new ArrayList<>();
@@ -40,13 +41,15 @@ public final class Execution {
             Operation.Execute operation,
             List<CompiledPlan> plans,
             WriteSet writeSet,
-            long randomSeed) {
+            long randomSeed,
+            RandomGenerator secretRandom) {
         this.shardId = shardId;
         this.shardCount = shardCount;
         this.operation = operation;
         this.plans = plans;
         this.writeSet = writeSet;
         this.random = new SplittableRandom(randomSeed);
+        this.secretRandom = secretRandom;
         this.firstStatementIndex = writeSet.statementCount();
     }
 
@@ -138,5 +141,9 @@ public final class Execution {
 
     RandomGenerator random() {
         return random;
+    }
+
+    RandomGenerator secretRandom() {
+        return secretRandom;
     }
 }

@@ -122,6 +122,11 @@ final class StatementContext implements EvaluationContext {
     }
 
     @Override
+    public RandomGenerator getSecretRandom() {
+        return execution.secretRandom();
+    }
+
+    @Override
     public ZoneId getTimeZone() {
         String timeZone = execution.options().timeZone();
         return timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone);

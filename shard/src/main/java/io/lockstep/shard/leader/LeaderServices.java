@@ -9,12 +9,14 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.ShardStore;
 import io.micrometer.core.instrument.Counter;
+import java.util.random.RandomGenerator;
 
 /** What the shard leaders of one lane share: caches, the admission limit and the way to the network. */
 public final class LeaderServices {
     private static final int MAX_OFF_LOOP_REQUESTS = 4096;
 
     final EventLoop loop;
+    final RandomGenerator secretRandom;
     final Endpoint endpoint;
     final ClusterView cluster;
     final ShardStore store;
@@ -41,6 +43,7 @@ public final class LeaderServices {
             ReplicationHost replication,
             long memoryBytes) {
         this.loop = endpoint.loop();
+        this.secretRandom = runtime.secretRandom();
         this.endpoint = endpoint;
         this.cluster = cluster;
         this.store = store;

@@ -91,7 +91,8 @@ final class TransactionStep {
                 operation,
                 plans,
                 transaction.writeSet,
-                context.services.loop.random().nextLong());
+                context.services.loop.random().nextLong(),
+                context.services.secretRandom);
         if (areValid(plans)) {
             context.log.read(request.isLarge(), execution::run, () -> checkReferences(execution));
         } else {

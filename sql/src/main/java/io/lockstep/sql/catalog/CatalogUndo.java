@@ -16,17 +16,20 @@ public final class CatalogUndo {
 
     /** Returns whether going from {@code before} to {@code after} discards no rows, columns, constraints or objects. */
     public static boolean isReversible(Catalog before, Catalog after) {
-        for (Table table : before.tables()) {
-            Table changed = after.findTable(table.id());
-            if (changed == null
-                    || changed.storageId() != table.storageId()
-                    || !changed.getVisibleColumns().containsAll(table.getVisibleColumns())
-                    || !keepsConstraints(table, changed)) {
-                return false;
-            }
-        }
-        return listObjects(before).stream().allMatch(object -> after.findRelation(object.id()) != null)
+        return !discardsData(before, after)
+                && before.tables().stream().allMatch(table -> keepsConstraints(table, after.getTable(table.id())))
+                && listObjects(before).stream().allMatch(object -> after.findRelation(object.id()) != null)
                 && after.users().equals(before.users());
+    }
+
+    /** Returns whether going from {@code before} to {@code after} drops or truncates a table, or drops a column. */
+    public static boolean discardsData(Catalog before, Catalog after) {
+        return before.tables().stream().anyMatch(table -> {
+            Table changed = after.findTable(table.id());
+            return changed == null
+                    || changed.storageId() != table.storageId()
+                    || !changed.getVisibleColumns().containsAll(table.getVisibleColumns());
+        });
     }
 
     /** Returns the change to apply to {@code current}. Objects that {@code after} did not change are left alone. Fails with 40001 if a changed table has been altered again. */

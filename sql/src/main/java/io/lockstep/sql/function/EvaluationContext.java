@@ -26,6 +26,11 @@ public interface EvaluationContext {
         throw SqlException.unsupported("generating a random value in this context");
     }
 
+    /** Returns a generator whose values cannot be predicted from earlier ones. It is slower than {@link #getRandom}. */
+    default RandomGenerator getSecretRandom() {
+        throw SqlException.unsupported("generating a UUID in this context");
+    }
+
     default ZoneId getTimeZone() {
         return ZoneOffset.UTC;
     }

@@ -42,7 +42,7 @@ final class MathFunctions {
         functions.addStrict(
                 "gen_random_uuid uuidv4(): uuid",
                 Volatility.VOLATILE,
-                (_, context) -> generateUuid(context.getRandom()));
+                (_, context) -> generateUuid(context.getSecretRandom()));
     }
 
     private static void defineRounding(FunctionDefinitions functions) {

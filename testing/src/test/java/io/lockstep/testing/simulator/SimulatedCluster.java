@@ -147,7 +147,7 @@ final class SimulatedCluster {
                 replication);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
-            nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config, simulation.random()));
+            nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
