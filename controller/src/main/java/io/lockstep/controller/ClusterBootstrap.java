@@ -20,8 +20,4 @@ public record ClusterBootstrap(
         ClusterSettings settings,
         Catalog catalog,
         boolean acceptDataLoss,
-        List<Integer> lostNodeIds) {
-    public ClusterBootstrap(List<Integer> seedIds, int initialNodeCount, ClusterSettings settings, Catalog catalog) {
-        this(seedIds, initialNodeCount, settings, catalog, false, List.of());
-    }
-}
+        List<Integer> lostNodeIds) {}

@@ -48,7 +48,6 @@ final class ClusterCreator {
 
     private ClusterMetadata createMetadata() {
         ClusterSettings settings = bootstrap.settings();
-        long[] zeros = new long[settings.shardCount()];
         GroupPlacement controller = GroupPlacement.create(GroupPlacement.CONTROLLER_GROUP_ID, bootstrap.seedIds())
                 .withPreferredLeader(GroupPlacement.NO_LEADER)
                 .withLeader(endpoint.address().nodeId());
@@ -61,6 +60,7 @@ final class ClusterCreator {
                 controller,
                 GroupPlanner.placeNewShards(nodes.values(), settings),
                 Map.of(),
-                new Cut(0, bootstrap.catalog().version(), endpoint.loop().wallClockMicros(), zeros, zeros));
+                Cut.createEmpty(
+                        0, bootstrap.catalog().version(), endpoint.loop().wallClockMicros(), settings.shardCount()));
     }
 }

@@ -100,7 +100,7 @@ final class ControllerCluster {
 
     ControllerCluster(long seed, int nodeCount, ClusterSettings settings, IntFunction<List<Role>> rolesByNodeId) {
         this.simulation = new Simulation(seed);
-        this.bootstrap = new ClusterBootstrap(List.of(0, 1, 2), nodeCount, settings, Catalog.EMPTY);
+        this.bootstrap = new ClusterBootstrap(List.of(0, 1, 2), nodeCount, settings, Catalog.EMPTY, false, List.of());
         this.rolesByNodeId = rolesByNodeId;
         IntStream.range(0, nodeCount).forEach(this::startNode);
         runUntil(() -> members.size() == nodeCount);
@@ -256,7 +256,7 @@ final class ControllerCluster {
 
     View createView(String name, Plan plan) {
         awaitValue(startChange(defineView(name, plan)));
-        return requireNonNull(getMetadata().catalog().findView(name));
+        return (View) requireNonNull(getMetadata().catalog().findRelation(name));
     }
 
     static CatalogChange defineView(String name, Plan plan) {

@@ -98,10 +98,9 @@ class CutChainTest {
     @Test
     void chainSurvivesPowerLossAndAnEmptyDiskUntilItExpires() {
         ControllerCluster cluster = new ControllerCluster(5, 3);
-        for (long number = 1000; number <= 3000; number += 1000) {
-            long target = number;
-            cluster.<Boolean>call(
-                    (client, onValue, onError) -> client.advanceToCut(target, () -> onValue.accept(true), onError));
+        while (cluster.getLatestCut().number() < 3000) {
+            cluster.write(0);
+            cluster.simulation.runFor(Duration.ofMillis(1));
         }
         cluster.simulation.runFor(Duration.ofSeconds(7));
         List<Cut> expected = cluster.awaitValue(startFetch(cluster, 5));

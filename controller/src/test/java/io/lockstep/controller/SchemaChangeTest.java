@@ -37,13 +37,13 @@ class SchemaChangeTest {
         cluster.simulation.runFor(Duration.ofSeconds(18));
         cluster.createTable("created_meanwhile");
         assertThat(creation.isDone()).isFalse();
-        assertThat(cluster.getMetadata().catalog().findView("v")).isNull();
+        assertThat(cluster.getMetadata().catalog().findRelation("v")).isNull();
 
         cluster.isScanning = _ -> false;
         long cutNumber = cluster.awaitValue(creation);
         for (ControllerCluster.Member member : cluster.members.values()) {
             ClusterMetadata metadata = member.view().metadata();
-            int viewId = requireNonNull(metadata.catalog().findView("v")).id();
+            int viewId = requireNonNull(metadata.catalog().findRelation("v")).id();
             for (long readCut : List.of(cutNumber, member.view().latestCut().number())) {
                 assertThat(metadata.dataflows().values())
                         .anyMatch(dataflow -> dataflow.indexId() == viewId && dataflow.isReadableAt(readCut));

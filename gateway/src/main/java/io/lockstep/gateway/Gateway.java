@@ -99,10 +99,6 @@ public final class Gateway {
         return backend.accept(connection);
     }
 
-    public boolean isCaughtUp() {
-        return cluster.isConnected();
-    }
-
     /** Refuses new sessions, and closes each existing one between two transactions. Thread-safe. */
     public void shutDown() {
         clients.shutDown();

@@ -84,7 +84,7 @@ final class ProjectorFixture {
         simulation = new Simulation(seed);
         driver = simulation.node(0).start();
         shards = new FakeShards(driver, Math.max(MIN_SHARD_COUNT, nodePairCount));
-        retainedCut = Cut.createEmpty(shards.shardCount());
+        retainedCut = Cut.createEmpty(0, 0, 0, shards.shardCount());
         for (String name : List.of("a", "b", "c")) {
             var create = (Command.Ddl) analyze(
                     "CREATE TABLE " + name + " (id bigint PRIMARY KEY, ref bigint, amount numeric, label text)");

@@ -90,7 +90,10 @@ final class ViewModel implements StreamSubscriber.Listener {
     private void applyChange(ChangeReader change) {
         if (change.channel() >= ChangeFormat.FIRST_LOOKUP_CHANNEL) {
             lookups.get(change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL)
-                    .compute(new ByteKey(change.copyKey()), (_, _) -> change.weight() > 0 ? change.copyValue() : null);
+                    .compute(
+                            new ByteKey(Arrays.copyOfRange(
+                                    change.payload(), change.keyOffset(), change.keyOffset() + change.keyLength())),
+                            (_, _) -> change.weight() > 0 ? change.copyValue() : null);
         } else {
             Multiset<ByteKey> rows = change.channel() == ChangeFormat.SPINE_CHANNEL ? spine : errors;
             ByteKey row = new ByteKey(change.copyValue());

@@ -57,11 +57,6 @@ public final class Node {
         return node;
     }
 
-    /** Returns this node's link to the controller, once it has joined the cluster. Thread-safe. */
-    public @Nullable ControllerHost controller() {
-        return controller;
-    }
-
     /** Returns the acceptor of client connections, once this node has joined the cluster. Thread-safe. */
     public @Nullable Function<Connection, ConnectionHandler> clientAcceptor() {
         return gateway == null ? null : gateway::accept;

@@ -35,7 +35,7 @@ class InteractiveTransactionTest {
     @Test
     void blocksWritersButNotReadersUntilCommit() {
         List<ShardResult> blocked = new ArrayList<>();
-        cluster.client.execute(KEY, cluster.prepareAll(INCREMENT), OPTIONS, blocked::add);
+        cluster.submitTransaction(KEY, cluster.prepareAll(INCREMENT), OPTIONS, blocked::add);
         cluster.simulation.runFor(Duration.ofSeconds(2));
         assertThat(blocked).isEmpty();
         assertThat(cluster.query(1, SELECT)).containsExactly("[0]");
@@ -91,7 +91,7 @@ class InteractiveTransactionTest {
     void refusesExcessRequestsAndRunsTheRest() {
         List<ShardResult> results = new ArrayList<>();
         List<ShardStatement> statements = cluster.prepareAll(INCREMENT);
-        IntStream.range(0, 5000).forEach(_ -> cluster.client.execute(KEY, statements, OPTIONS, results::add));
+        IntStream.range(0, 5000).forEach(_ -> cluster.submitTransaction(KEY, statements, OPTIONS, results::add));
         cluster.simulation.runFor(Duration.ofMillis(100));
         int refusedCount = results.size();
         assertThat(results)
@@ -116,7 +116,7 @@ class InteractiveTransactionTest {
         List<ShardStatement> stale = cluster.prepareAll(INCREMENT);
         cluster.applyDdl("ALTER TABLE counters ADD CHECK (total < 1)");
         assertThat(commit().error().sqlState()).isEqualTo("40001");
-        assertThat(cluster.<ShardResult>await(callback -> cluster.client.execute(KEY, stale, OPTIONS, callback))
+        assertThat(cluster.<ShardResult>await(callback -> cluster.submitTransaction(KEY, stale, OPTIONS, callback))
                         .isStalePlan())
                 .isTrue();
     }
@@ -134,7 +134,7 @@ class InteractiveTransactionTest {
     }
 
     private ShardResult incrementWithLockTimeout() {
-        return cluster.await(callback -> cluster.client.execute(
+        return cluster.await(callback -> cluster.submitTransaction(
                 KEY, cluster.prepareAll(INCREMENT), new StatementOptions(0, null, 5000, 100), callback));
     }
 

@@ -19,6 +19,7 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardScanner;
 import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;
@@ -35,6 +36,7 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.StateStoreFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,7 +83,7 @@ final class ShardCluster {
     ShardCluster(long seed, int memoryBytes, String... schema) {
         this.memoryBytes = memoryBytes;
         simulation = new Simulation(seed);
-        view = new MutableClusterView(createMetadata(), Cut.createEmpty(SHARD_COUNT));
+        view = new MutableClusterView(createMetadata(), Cut.createEmpty(0, 0, 0, SHARD_COUNT));
         clientRuntime = simulation.node(CLIENT_NODE_ID).start();
         client = new ShardClient(clientRuntime, 0, view);
         scanner = new ShardScanner(clientRuntime, 0, view);
@@ -144,8 +146,21 @@ final class ShardCluster {
     }
 
     ShardResult execute(long shardKey, String... statements) {
-        return await(
-                callback -> client.execute(KeyCodec.encodeValue(shardKey), prepareAll(statements), OPTIONS, callback));
+        return await(callback ->
+                submitTransaction(KeyCodec.encodeValue(shardKey), prepareAll(statements), OPTIONS, callback));
+    }
+
+    /** Sends a whole transaction in one request, as the gateway does. */
+    void submitTransaction(
+            byte[] shardKey,
+            List<ShardStatement> statements,
+            StatementOptions options,
+            Consumer<ShardResult> callback) {
+        ShardTransaction transaction = client.begin(shardKey);
+        transaction.commit(statements, options, result -> {
+            transaction.rollback();
+            callback.accept(result);
+        });
     }
 
     ShardResult commit(long shardKey, String... statements) {
@@ -188,7 +203,7 @@ final class ShardCluster {
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
             for (byte[] key = {}; key != null; ) {
                 ScanPage page = scanPage(cut, shardId, storageId, key, access);
-                rows.addAll(page.decodeRows());
+                rows.addAll(PackedRows.decode(page.packedRows()));
                 key = page.nextKey();
             }
         }
@@ -247,7 +262,7 @@ final class ShardCluster {
                 GroupPlacement.create(GroupPlacement.CONTROLLER_GROUP_ID, NODE_IDS),
                 shards,
                 Map.of(),
-                Cut.createEmpty(SHARD_COUNT));
+                Cut.createEmpty(0, 0, 0, SHARD_COUNT));
     }
 
     private void publishCuts() {

@@ -101,7 +101,7 @@ class ShardFaultTest {
         List<ShardStatement> statements = List.of(
                 new ShardStatement(increment, new Object[] {key}),
                 new ShardStatement(insertEvent, new Object[] {key, eventId}));
-        cluster.client.execute(KeyCodec.encodeValue(key), statements, ShardCluster.OPTIONS, result -> {
+        cluster.submitTransaction(KeyCodec.encodeValue(key), statements, ShardCluster.OPTIONS, result -> {
             if (result.error() == null) {
                 acknowledgedIds.add(eventId);
             } else if (!result.error().sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {

@@ -3,9 +3,7 @@ package io.lockstep.storage;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.runtime.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +45,6 @@ final class RocksStateStore implements StateStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
         return this.<byte @Nullable []>callNative(() -> database.get(readOptions, key));
-    }
-
-    @Override
-    public List<byte @Nullable []> getAll(List<byte[]> keys) {
-        return keys.isEmpty() ? new ArrayList<>() : callNative(() -> database.multiGetAsList(readOptions, keys));
     }
 
     @Override

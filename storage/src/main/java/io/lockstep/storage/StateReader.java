@@ -1,21 +1,10 @@
 package io.lockstep.storage;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a map that is sorted by unsigned bytes. Thread-safe. A read may block on the disk. */
 public interface StateReader {
     byte @Nullable [] get(byte[] key);
-
-    /** Returns the value or null for each of {@code keys}, at a lower cost per key than {@link #get}. */
-    default List<byte @Nullable []> getAll(List<byte[]> keys) {
-        List<byte @Nullable []> values = new ArrayList<>(keys.size());
-        for (byte[] key : keys) {
-            values.add(get(key));
-        }
-        return values;
-    }
 
     /** Visits the keys in {@code [from, to)}, descending if {@code reverse}, until the visitor returns false. */
     void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor);

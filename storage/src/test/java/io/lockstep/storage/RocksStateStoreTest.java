@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,7 +31,7 @@ class RocksStateStoreTest {
                     batch.write();
                     store.flush();
                 }
-                assertThat(store.getAll(List.of(createKey(0), createKey(1), createKey(119))))
+                assertThat(Stream.of(createKey(0), createKey(1), createKey(119)).map(store::get))
                         .containsExactly(segment, null, segment);
             }
         }
@@ -60,7 +61,8 @@ class RocksStateStoreTest {
             }
             try (StateStore store = factory.open("example")) {
                 assertThat(scanKeys(store, 0, 9, false)).containsExactly(0, 2, 4);
-                assertThat(store.getAll(List.of(createKey(2), createKey(3)))).containsExactly(createKey(9), null);
+                assertThat(Stream.of(createKey(2), createKey(3)).map(store::get))
+                        .containsExactly(createKey(9), null);
             }
             factory.delete("example");
             assertThat(factory.listNames()).isEmpty();

@@ -17,7 +17,6 @@ import java.util.UUID;
 /** Runs each {@link ControllerCommand} once, and records its outcome in the same log entry as its effects. */
 final class CommandExecutor {
     private static final int MAX_AUDITS = 1000;
-    private static final int MAX_CUT_ADVANCE = 1024;
 
     private final Draft draft;
     private final CutChain committedCuts;
@@ -90,8 +89,6 @@ final class CommandExecutor {
                         draft.metadata().catalog().getSequence(sequenceId).id(), callCount));
             case ControllerCommand.Unlock(long sessionId, String key, boolean shared) ->
                 draft.remove(new AdvisoryLock(sessions.identifySession(nodeId, sessionId), key, shared));
-            case ControllerCommand.ReleaseSession(long sessionId) ->
-                sessions.release(sessions.identifySession(nodeId, sessionId)::equals);
             case ControllerCommand.CloseChangeFeed(long sessionId, long dataflowId) ->
                 sessions.closeChangeFeed(
                         new LedgerRecord.ChangeFeed(dataflowId, sessions.identifySession(nodeId, sessionId)));
@@ -99,7 +96,6 @@ final class CommandExecutor {
                 draft.put(new LedgerRecord.Audit(audit));
                 draft.ledger().listExcess(LedgerRecord.Audit.class, MAX_AUDITS).forEach(draft::remove);
             }
-            case ControllerCommand.AdvanceToCut(long cutNumber) -> advanceToCut(cutNumber);
             default ->
                 throw new IllegalArgumentException(
                         "unexpected command " + command.getClass().getName());
@@ -120,21 +116,5 @@ final class CommandExecutor {
         }
         return placer.startDataflow(
                 DataflowSpec.createChangeFeed(draft.metadata().catalog(), relationId), startCut);
-    }
-
-    private void advanceToCut(long cutNumber) {
-        if (cutNumber > draft.latestCut().number() + MAX_CUT_ADVANCE) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "cut %d is more than %d after the latest cut %d"
-                            .formatted(
-                                    cutNumber,
-                                    MAX_CUT_ADVANCE,
-                                    draft.latestCut().number()));
-        }
-        while (draft.latestCut().number() < cutNumber) {
-            draft.requireCut();
-            draft.flush();
-        }
     }
 }

@@ -136,8 +136,7 @@ public final class Draft {
         closed = true;
     }
 
-    /** Proposes the current changes now. */
-    void flush() {
+    private void flush() {
         flushScheduled = false;
         if (closed) {
             return;

@@ -10,7 +10,6 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /** The advisory locks and change feeds that client sessions own, and their release when a gateway disappears. */
 final class SessionResources {
@@ -62,21 +61,17 @@ final class SessionResources {
         }
     }
 
-    void release(Predicate<Session> isReleased) {
+    void releaseOrphans() {
         for (AdvisoryLock lock : draft.ledger().list(AdvisoryLock.class)) {
-            if (isReleased.test(lock.owner())) {
+            if (isOrphaned(lock.owner())) {
                 draft.remove(lock);
             }
         }
         for (ChangeFeed feed : draft.ledger().list(ChangeFeed.class)) {
-            if (isReleased.test(feed.owner())) {
+            if (isOrphaned(feed.owner())) {
                 closeChangeFeed(feed);
             }
         }
-    }
-
-    void releaseOrphans() {
-        release(this::isOrphaned);
     }
 
     boolean isOrphaned(Session owner) {

@@ -25,7 +25,6 @@ public final class HistoryRestart {
         Catalog catalog =
                 old.catalog().withVersion(old.catalog().version() + SKIPPED_IDS).reserveIds(SKIPPED_IDS);
         long cutNumber = (state.cuts().latestCut().number() / SKIPPED_CUTS + 2) * SKIPPED_CUTS;
-        long[] zeros = new long[old.shardCount()];
         ClusterMetadata metadata = new ClusterMetadata(
                 old.clusterId(),
                 old.version() + SKIPPED_IDS,
@@ -37,7 +36,8 @@ public final class HistoryRestart {
                         .map(shard -> shard.withoutLostVoters(lostNodeIds))
                         .toList(),
                 Map.of(),
-                new Cut(cutNumber, catalog.version(), state.cuts().latestCut().timeMicros(), zeros, zeros));
+                Cut.createEmpty(
+                        cutNumber, catalog.version(), state.cuts().latestCut().timeMicros(), old.shardCount()));
         List<LedgerRecord> counters = state.ledger().list(LedgerRecord.Counter.class).stream()
                 .<LedgerRecord>map(counter -> new LedgerRecord.Counter(
                         counter.key(), LongMath.saturatedAdd(counter.nextValue(), SKIPPED_IDS)))

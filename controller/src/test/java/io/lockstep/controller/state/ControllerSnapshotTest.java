@@ -30,7 +30,7 @@ class ControllerSnapshotTest {
 
     private final Simulation simulation = new Simulation(1);
     private final NodeRuntime runtime = simulation.node(0).start();
-    private final List<Cut> cuts = new ArrayList<>(List.of(Cut.createEmpty(SHARD_COUNT)));
+    private final List<Cut> cuts = new ArrayList<>(List.of(Cut.createEmpty(0, 0, 0, SHARD_COUNT)));
     private final ControllerSnapshot snapshot = createState().createSnapshot(POSITION);
 
     @Test

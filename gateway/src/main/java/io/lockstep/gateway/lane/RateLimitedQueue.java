@@ -39,10 +39,6 @@ final class RateLimitedQueue {
         refillNanos = loop.nowNanos();
     }
 
-    double unitsPerSecond() {
-        return unitsPerSecond;
-    }
-
     void setUnitsPerSecond(double rate) {
         unitsPerSecond = rate;
     }

@@ -68,11 +68,6 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
         return row;
     }
 
-    /** Returns the 1-based number of the line that the last row came from. */
-    public final long lineNumber() {
-        return lineNumber;
-    }
-
     public final String describeLine(long number) {
         return "COPY " + tableName + ", line " + number;
     }

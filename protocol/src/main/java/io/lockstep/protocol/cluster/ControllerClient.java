@@ -150,21 +150,8 @@ public final class ControllerClient {
                 _ -> closeChangeFeed(sessionId, dataflowId));
     }
 
-    /** Releases all advisory locks and change feeds of {@code sessionId}, retrying until the controller confirms. */
-    public void releaseSession(long sessionId, Runnable onDone) {
-        execute(
-                new ControllerCommand.ReleaseSession(sessionId),
-                _ -> onDone.run(),
-                _ -> releaseSession(sessionId, onDone));
-    }
-
     public void recordAudit(AuditRecord audit, Runnable onDone, Consumer<SqlError> onError) {
         execute(new ControllerCommand.RecordAudit(audit), _ -> onDone.run(), onError);
-    }
-
-    /** Makes cuts, even in an idle cluster, up to {@code cutNumber}, which is at most 1,024 cuts ahead. */
-    public void advanceToCut(long cutNumber, Runnable onDone, Consumer<SqlError> onError) {
-        execute(new ControllerCommand.AdvanceToCut(cutNumber), _ -> onDone.run(), onError);
     }
 
     /**

@@ -33,9 +33,5 @@ public sealed interface ControllerCommand {
 
     record CloseChangeFeed(long sessionId, long dataflowId) implements ControllerCommand {}
 
-    record ReleaseSession(long sessionId) implements ControllerCommand {}
-
     record RecordAudit(AuditRecord audit) implements ControllerCommand {}
-
-    record AdvanceToCut(long cutNumber) implements ControllerCommand {}
 }

@@ -8,8 +8,9 @@ package io.lockstep.protocol.cluster;
  * @param indexes the index of the last included entry, by shard; must not be modified
  */
 public record Cut(long number, long catalogVersion, long timeMicros, long[] terms, long[] indexes) {
-    public static Cut createEmpty(int shardCount) {
-        return new Cut(0, 0, 0, new long[shardCount], new long[shardCount]);
+    /** Returns a cut that covers no entry, with which a chain of cuts starts. */
+    public static Cut createEmpty(long number, long catalogVersion, long timeMicros, int shardCount) {
+        return new Cut(number, catalogVersion, timeMicros, new long[shardCount], new long[shardCount]);
     }
 
     public int shardCount() {

@@ -15,7 +15,6 @@ public final class ParameterBatch {
     private final ByteWriter rows = new ByteWriter(1024);
     private final Set<byte[]> shardKeys = new TreeSet<>(Arrays::compareUnsigned);
     private byte[] lastShardKey = {};
-    private int rowCount;
 
     public void add(byte[] shardKey, @Nullable Object[] row) {
         if (!Arrays.equals(shardKey, lastShardKey)) {
@@ -23,11 +22,6 @@ public final class ParameterBatch {
             lastShardKey = shardKey;
         }
         PackedRows.append(rows, row);
-        rowCount++;
-    }
-
-    public int rowCount() {
-        return rowCount;
     }
 
     public int sizeBytes() {

@@ -2,7 +2,6 @@ package io.lockstep.protocol.shard;
 
 import io.lockstep.runtime.Message;
 import io.lockstep.storage.PackedRows;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param packedRows stored rows as {@link PackedRows}; one that predates an ADD COLUMN lacks that column
  * @param nextKey the {@code fromKey} of the next page ({@code toKey} in a backward scan), or null after the last page
  */
-public record ScanPage(byte[] packedRows, int rowCount, byte @Nullable [] nextKey) implements Message {
-    public List<@Nullable Object[]> decodeRows() {
-        return PackedRows.decode(packedRows);
-    }
-}
+public record ScanPage(byte[] packedRows, int rowCount, byte @Nullable [] nextKey) implements Message {}

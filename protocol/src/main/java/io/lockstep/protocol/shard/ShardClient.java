@@ -35,15 +35,6 @@ public final class ShardClient {
         return KeyCodec.partitionOf(shardKey, cluster.metadata().shardCount());
     }
 
-    /** Locks {@code shardKey}, runs {@code statements} and commits, in one request. An error undoes all of them. */
-    public void execute(
-            byte[] shardKey,
-            List<ShardStatement> statements,
-            StatementOptions options,
-            Consumer<ShardResult> callback) {
-        submit(Mode.COMMIT, 0, -1, List.of(shardKey), statements, options, callback);
-    }
-
     /** Runs queries on the rows under {@code shardKey}, linearizably and without a lock. */
     public void read(
             byte[] shardKey,

@@ -59,10 +59,6 @@ public final class ChangeReader {
         return weight;
     }
 
-    public byte[] copyKey() {
-        return Arrays.copyOfRange(payload(), keyOffset, keyOffset + keyLength);
-    }
-
     public byte[] copyValue() {
         return Arrays.copyOfRange(payload(), valueOffset, valueOffset + valueLength);
     }

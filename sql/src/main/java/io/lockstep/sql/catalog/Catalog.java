@@ -62,10 +62,6 @@ public record Catalog(
         return findById(views, id);
     }
 
-    public @Nullable View findView(String name) {
-        return findByName(views, name);
-    }
-
     public @Nullable Index findIndex(int id) {
         return findById(indexes, id);
     }

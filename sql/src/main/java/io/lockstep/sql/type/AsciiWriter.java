@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.time.LocalDate;
 import java.util.stream.Collectors;
@@ -103,25 +102,6 @@ public final class AsciiWriter {
         }
         output[offset] = '-';
         return writeDigits(output, offset + 1, -value, countDigits(-value));
-    }
-
-    /** Writes {@code unscaled / 10^scale}. It needs {@code scale} more free bytes. */
-    public static int writeDecimal(byte[] output, int offset, long unscaled, int scale) {
-        if (scale == 0) {
-            return writeLong(output, offset, unscaled);
-        }
-        if (unscaled == Long.MIN_VALUE || scale < 0 || scale >= POWERS_OF_TEN.length) {
-            return writeAscii(
-                    output, offset, BigDecimal.valueOf(unscaled, scale).toPlainString());
-        }
-        int end = offset;
-        if (unscaled < 0) {
-            output[end++] = '-';
-        }
-        long magnitude = Math.abs(unscaled);
-        end = writeLong(output, end, magnitude / POWERS_OF_TEN[scale]);
-        output[end] = '.';
-        return writeDigits(output, end + 1, magnitude % POWERS_OF_TEN[scale], scale);
     }
 
     public static int writeDate(byte[] output, int offset, long days) {

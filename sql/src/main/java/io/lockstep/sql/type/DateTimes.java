@@ -43,10 +43,6 @@ public final class DateTimes {
         return date == Integer.MAX_VALUE || date == Integer.MIN_VALUE;
     }
 
-    public static LocalDate toLocalDate(long date) {
-        return LocalDate.ofEpochDay(date + EPOCH_DAY);
-    }
-
     public static long fromLocalDate(LocalDate date) {
         return checkDate(date.toEpochDay() - EPOCH_DAY);
     }

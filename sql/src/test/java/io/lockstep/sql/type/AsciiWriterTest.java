@@ -18,19 +18,13 @@ class AsciiWriterTest {
     private final Random random = new Random(11);
 
     @Test
-    void writesIntegersAndDecimalsAroundEveryPowerOfTen() {
+    void writesIntegersAroundEveryPowerOfTen() {
         LongStream nearPowers = LongStream.iterate(1, power -> power * 10)
                 .limit(19)
                 .flatMap(power -> LongStream.of(power - 1, power, -power, 1 - power, random.nextLong(power)));
         LongStream.concat(nearPowers, LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE))
-                .forEach(value -> {
-                    assertThat(readText(AsciiWriter.writeLong(buffer, OFFSET, value)))
-                            .isEqualTo(Long.toString(value));
-                    for (int scale = 0; scale < 25; scale++) {
-                        assertThat(readText(AsciiWriter.writeDecimal(buffer, OFFSET, value, scale)))
-                                .isEqualTo(BigDecimal.valueOf(value, scale).toPlainString());
-                    }
-                });
+                .forEach(value -> assertThat(readText(AsciiWriter.writeLong(buffer, OFFSET, value)))
+                        .isEqualTo(Long.toString(value)));
     }
 
     @Test

@@ -52,7 +52,16 @@ class RandomPlanningTest {
         List<SortKey> keys = Lists.transform(
                 choices.drawSubset(Plans.getOrdinals(plan.types().size()), 2), SortKey::ascending);
         var definition = new DataflowDefinition(
-                1, 1, "v", 1, plan, keys, false, Cut.createEmpty(4), choices.drawInt(1, 3), choices.drawInt(1, 3));
+                1,
+                1,
+                "v",
+                1,
+                plan,
+                keys,
+                false,
+                Cut.createEmpty(0, 0, 0, 4),
+                choices.drawInt(1, 3),
+                choices.drawInt(1, 3));
         assertThat(DataflowCompiler.compile(definition).getLast().index()).isEqualTo(StreamId.VIEW_STAGE);
     }
 
