@@ -137,8 +137,11 @@ final class ClientSession implements ResponseListener {
 
     private void onFailure(IOException cause) {
         disconnect();
+        String failure = error != null && error.startsWith(SessionPool.SHUTDOWN)
+                ? error
+                : SessionPool.CONNECTION_FAILURE + " " + cause.getMessage();
         while (!inFlight.isEmpty()) {
-            inFlight.remove().finish(SessionPool.CONNECTION_FAILURE + " " + cause.getMessage(), null, hostIndex);
+            inFlight.remove().finish(failure, null, hostIndex);
         }
         Thread.startVirtualThread(this::reconnect);
     }

@@ -196,6 +196,10 @@ final class ClientThread implements Closeable {
     }
 
     private void onWritten(Outcome outcome, @Nullable Measure readBack) {
+        if (outcome.hasError(SessionPool.SHUTDOWN)) {
+            writers.submit(outcome.request());
+            return;
+        }
         long now = recordOutcome(outcome);
         Write write = (Write) outcome.request().operation();
         if (outcome.error() != null) {
@@ -215,7 +219,7 @@ final class ClientThread implements Closeable {
 
     private void onRead(Outcome outcome) {
         Request request = outcome.request();
-        if (outcome.error() != null && outcome.error().startsWith(SessionPool.CONNECTION_FAILURE)) {
+        if (outcome.hasError(SessionPool.CONNECTION_FAILURE) || outcome.hasError(SessionPool.SHUTDOWN)) {
             // As an application would, repeat the read on another node. Its latency includes both attempts.
             (request.operation() instanceof ReadBack ? selectTokenReader(outcome.hostIndex()) : readers)
                     .submit(request);

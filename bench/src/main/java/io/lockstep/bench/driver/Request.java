@@ -16,7 +16,11 @@ record Request(Operation operation, long scheduledNanos, Consumer<Outcome> callb
             Request request,
             @Nullable String error,
             @Nullable String token,
-            int hostIndex) {}
+            int hostIndex) {
+        boolean hasError(String sqlState) {
+            return error != null && error.startsWith(sqlState);
+        }
+    }
 
     void finish(@Nullable String error, @Nullable String token, int hostIndex) {
         callback.accept(new Outcome(this, error, token, hostIndex));

@@ -13,6 +13,9 @@ import java.util.function.UnaryOperator;
 /** Queues requests for a set of connections, and fills one connection to its depth before it uses the next. */
 final class SessionPool implements RequestPool {
     static final String CONNECTION_FAILURE = "08006";
+    /** A node that is being stopped ends a session between transactions, so the requests in flight have not run. */
+    static final String SHUTDOWN = "57P01";
+
     static final String TIMEOUT = "57014 the client gave up waiting";
     static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 

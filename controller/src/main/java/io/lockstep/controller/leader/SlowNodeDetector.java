@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
     private static final Set<Role> COMPARED_ROLES = Set.of(Role.SHARD, Role.PROJECTOR, Role.VIEW);
-    private static final long MIN_SLOW_DELAY_NANOS = MILLISECONDS.toNanos(5);
+    private static final long MIN_SLOW_DELAY_NANOS = MILLISECONDS.toNanos(3);
     private static final int SLOW_FACTOR = 3;
 
     /** A slow node looks healthy once its work has moved, so its worst delay is remembered for about this long. */

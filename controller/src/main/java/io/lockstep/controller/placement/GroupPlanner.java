@@ -24,10 +24,9 @@ public final class GroupPlanner {
         ReplicaPlacer placer = new ReplicaPlacer(nodes, Role.SHARD, List.of(), _ -> 0);
         List<GroupPlacement> shards = new ArrayList<>();
         for (int shardId = 0; shardId < settings.shardCount(); shardId++) {
-            List<Integer> voters = placer.repair(List.of(), settings.replicationFactor());
-            shards.add(GroupPlacement.create(shardId, voters).withPreferredLeader(GroupPlacement.NO_LEADER));
+            shards.add(GroupPlacement.create(shardId, placer.repair(List.of(), settings.replicationFactor())));
         }
-        return LeaderPlanner.spreadLeaders(nodes, shards);
+        return LeaderPlanner.assignLeaders(nodes, shards);
     }
 
     /** Returns the next placement of the controller's group. */

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Chooses preferred leaders so that the responsive nodes lead equally many shards, and the others as few as possible. */
 final class LeaderPlanner {
@@ -19,11 +21,13 @@ final class LeaderPlanner {
     private static final double MAX_SHARE = 1.5;
 
     private final Map<Integer, ClusterNode> nodes;
+    private final List<GroupPlacement> shards;
     private final Multiset<Integer> leaderCounts;
     private final int maxLeaderCount;
 
     private LeaderPlanner(Collection<ClusterNode> nodes, List<GroupPlacement> shards) {
         this.nodes = Maps.uniqueIndex(nodes, ClusterNode::nodeId);
+        this.shards = new ArrayList<>(shards);
         leaderCounts = HashMultiset.create(Lists.transform(shards, GroupPlacement::preferredLeaderId));
         long voterCount = shards.stream()
                 .flatMap(shard -> shard.targetVoters().stream())
@@ -32,16 +36,48 @@ final class LeaderPlanner {
         maxLeaderCount = (int) Math.ceil(MAX_SHARE * shards.size() / voterCount);
     }
 
+    /** Returns the most even assignment. It may change many leaders, which costs nothing in a new cluster. */
+    static List<GroupPlacement> assignLeaders(Collection<ClusterNode> nodes, List<GroupPlacement> shards) {
+        LeaderPlanner planner = new LeaderPlanner(nodes, spreadLeaders(nodes, shards));
+        boolean hasImproved = true;
+        while (hasImproved) {
+            hasImproved = false;
+            for (int nodeId : planner.nodes.keySet()) {
+                hasImproved |= planner.shiftLeadership(
+                        nodeId, planner.leaderCounts.count(nodeId) - 2, new HashSet<>(Set.of(nodeId)));
+            }
+        }
+        return planner.shards;
+    }
+
+    /** Changes the leader of a shard only if that alone is an improvement. */
     static List<GroupPlacement> spreadLeaders(Collection<ClusterNode> nodes, List<GroupPlacement> shards) {
         LeaderPlanner planner = new LeaderPlanner(nodes, shards);
-        List<GroupPlacement> result = new ArrayList<>();
+        shards.forEach(shard -> planner.setLeader(shard, planner.chooseLeader(shard)));
+        return planner.shards;
+    }
+
+    /** Passes one leadership along a chain of shards, if that reaches a node with at most {@code maxTargetCount}. */
+    private boolean shiftLeadership(int sourceId, int maxTargetCount, Set<Integer> visitedIds) {
         for (GroupPlacement shard : shards) {
-            int leaderId = planner.chooseLeader(shard);
-            planner.leaderCounts.remove(shard.preferredLeaderId());
-            planner.leaderCounts.add(leaderId);
-            result.add(leaderId == shard.preferredLeaderId() ? shard : shard.withPreferredLeader(leaderId));
+            for (int nodeId : shard.preferredLeaderId() == sourceId ? shard.targetVoters() : List.<Integer>of()) {
+                if (visitedIds.add(nodeId)
+                        && (leaderCounts.count(nodeId) <= maxTargetCount
+                                || shiftLeadership(nodeId, maxTargetCount, visitedIds))) {
+                    setLeader(shard, nodeId);
+                    return true;
+                }
+            }
         }
-        return result;
+        return false;
+    }
+
+    private void setLeader(GroupPlacement shard, int nodeId) {
+        if (nodeId != shard.preferredLeaderId()) {
+            leaderCounts.remove(shard.preferredLeaderId());
+            leaderCounts.add(nodeId);
+            shards.set(shard.groupId(), shard.withPreferredLeader(nodeId));
+        }
     }
 
     private int chooseLeader(GroupPlacement shard) {
