@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.PinPositions;
@@ -50,6 +51,7 @@ public final class ShardHost implements AutoCloseable {
     private final ReplicationHost replication;
     private final StatusReporter reporter;
     private final ShardReplica.Context context;
+    private final KeepaliveSender keepalives;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectOpenHashMap<>();
     private final List<ShardReplica> advancedReplicas = new ArrayList<>();
     private boolean corruptStoresDeleted;
@@ -89,6 +91,7 @@ public final class ShardHost implements AutoCloseable {
                 new StreamOutbox(endpoint),
                 new UndoBudget(memoryBytes / 4),
                 this::schedulePublish);
+        this.keepalives = new KeepaliveSender(endpoint);
         loop.execute(this::start);
     }
 
@@ -128,6 +131,7 @@ public final class ShardHost implements AutoCloseable {
             case StreamDemands(List<StreamDemand> demands) ->
                 demands.forEach(demand -> findReplica(demand.shardId())
                         .ifPresent(replica -> replica.stream().onDemand(sender, demand)));
+            case ShardMessage.Keepalive _ -> {}
             default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
         }
     }
@@ -187,6 +191,7 @@ public final class ShardHost implements AutoCloseable {
         followMetadata();
         replicas.values().forEach(replica -> replica.onTick(context.cluster().metadata()));
 
+        keepalives.onTick(context.cluster().metadata());
         if (!corruptStoresDeleted && replicas.values().stream().allMatch(ShardReplica::isCaughtUp)) {
             corruptStoresDeleted = true;
             context.store().deleteCorruptGenerations(loop);

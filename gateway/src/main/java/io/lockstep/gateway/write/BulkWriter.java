@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.PartialCommits;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.sql.SqlError;
@@ -40,7 +41,7 @@ final class BulkWriter {
     private final @Nullable ParameterBatch[] openBatches;
     private final List<Batch> queue = new ArrayList<>();
     private final BitSet busyShards = new BitSet();
-    private final BatchWindow window = new BatchWindow();
+    private final BatchWindow window;
     private ShardPlan plan;
     private long catalogVersion;
     private long committedRowCount;
@@ -51,8 +52,10 @@ final class BulkWriter {
         this.session = session;
         this.write = write;
         this.parameters = parameters;
-        this.openBatches =
-                new ParameterBatch[session.lane().cluster().metadata().shardCount()];
+        ClusterMetadata metadata = session.lane().cluster().metadata();
+        this.openBatches = new ParameterBatch[metadata.shardCount()];
+        this.window = new BatchWindow(
+                metadata.listShardHostIds().size() / metadata.settings().replicationFactor());
         this.plan = write.shardPlan();
         this.catalogVersion = write.catalogVersion();
     }

@@ -5,7 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class BatchWindowTest {
-    private final BatchWindow window = new BatchWindow();
+    private BatchWindow window = new BatchWindow(1);
+
+    @Test
+    void keepsOneBatchPerReplicaSet() {
+        window = new BatchWindow(7);
+
+        assertThat(runAgainstQueue(BatchWindow.TARGET_LATENCY_NANOS * 5)).isEqualTo(7);
+    }
 
     @Test
     void followsCapacityOfShards() {

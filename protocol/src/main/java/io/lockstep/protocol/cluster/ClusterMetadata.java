@@ -53,6 +53,13 @@ public record ClusterMetadata(
         return (scaleCutIntervalNanos(LARGE_CLUSTER_CUT_INTERVAL_NANOS) - SMALL_CLUSTER_CUT_INTERVAL_NANOS) * 2 / 5;
     }
 
+    public List<Integer> listShardHostIds() {
+        return shards.stream()
+                .flatMap(shard -> shard.hostNodeIds().stream())
+                .distinct()
+                .toList();
+    }
+
     public int shardCount() {
         return settings.shardCount();
     }

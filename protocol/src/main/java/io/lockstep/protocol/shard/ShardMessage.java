@@ -36,6 +36,9 @@ public sealed interface ShardMessage extends Message {
 
     record Response(long term, long sequence, ShardResult result) implements ShardMessage {}
 
+    /** Has no effect but to open the connection between two shard lanes. */
+    record Keepalive() implements ShardMessage {}
+
     /** Asks the client to send the request again with its plans. */
     record UnknownPlan(int shardId, long sequence) implements ShardMessage {}
 

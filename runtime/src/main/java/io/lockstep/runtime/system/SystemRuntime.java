@@ -42,6 +42,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private final List<SystemEventLoop> loops;
     private final ExecutorService blockingExecutor = startPool("blocking-", BLOCKING_THREAD_COUNT);
     private final ExecutorService backgroundExecutor = startPool("background-", BACKGROUND_THREAD_COUNT);
+    private final ExecutorService handshakeExecutor;
     private final PeerNetwork network;
     private final Disk disk;
     private final MeterRegistry metrics;
@@ -57,7 +58,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
                 .mapToObj(
                         index -> new SystemEventLoop("loop-" + index, blockingExecutor, backgroundExecutor, this::halt))
                 .toList();
-        this.network = new PeerNetwork(peerSettings, loops, metrics);
+        // A burst of new peers may take half of the cores, and no more.
+        this.handshakeExecutor = startPool("handshake-", Math.ceilDiv(loopCount, 2));
+        this.network = new PeerNetwork(peerSettings, loops, handshakeExecutor, metrics);
         this.disk = disk;
         this.metrics = metrics;
     }
@@ -134,6 +137,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         loops.forEach(SystemEventLoop::stop);
         blockingExecutor.shutdownNow();
         backgroundExecutor.shutdownNow();
+        handshakeExecutor.shutdownNow();
     }
 
     /** Starts all threads at once, so that {@link ThreadScheduling} finds them. */

@@ -76,7 +76,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
                         PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES));
         Sockets.send(channel, Unpooled.wrappedBuffer(nonce));
         if (usesTls) {
-            channel.pipeline().addFirst(settings.secret().tlsContexts().server().newHandler(channel.alloc()));
+            network.startTls(channel, settings.secret().tlsContexts().server());
         }
     }
 

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(PeerDialer.class);
 
+    private final PeerNetwork network;
     private final PeerSettings settings;
     private final int peerId;
     private final int lane;
@@ -24,8 +25,9 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean usesTls;
     private @Nullable Transcript transcript;
 
-    PeerDialer(PeerSettings settings, int peerId, int lane, Runnable onAuthenticated) {
-        this.settings = settings;
+    PeerDialer(PeerNetwork network, int peerId, int lane, Runnable onAuthenticated) {
+        this.network = network;
+        this.settings = network.settings();
         this.peerId = peerId;
         this.lane = lane;
         this.onAuthenticated = onAuthenticated;
@@ -68,7 +70,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
                         null,
                         PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES));
         if (usesTls) {
-            context.pipeline().addFirst(settings.secret().tlsContexts().client().newHandler(context.alloc()));
+            network.startTls(context.channel(), settings.secret().tlsContexts().client());
         }
         transcript = new Transcript(
                 settings.nodeId(), settings.advertisedAddress(), PeerProtocol.createNonce(), peerId, acceptorNonce);

@@ -79,7 +79,7 @@ final class PeerLink {
         dialed.config().setWriteBufferWaterMark(CONGESTION_LIMITS).setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
         dialed.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
         Cancellable timeout = loop.schedule(PeerProtocol.HANDSHAKE_TIMEOUT_NANOS, () -> Sockets.close(dialed));
-        dialed.pipeline().addLast(new PeerDialer(network.settings(), peerId, lane, () -> {
+        dialed.pipeline().addLast(new PeerDialer(network, peerId, lane, () -> {
             timeout.cancel();
             channel = dialed;
             isConnecting = false;

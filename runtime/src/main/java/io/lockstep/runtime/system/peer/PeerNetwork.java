@@ -10,6 +10,8 @@ import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
@@ -21,7 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLParameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +40,7 @@ public final class PeerNetwork extends AbstractNetwork {
 
     private final PeerSettings settings;
     private final List<SystemEventLoop> loops;
+    private final Executor handshakeExecutor;
     private final Metrics metrics;
     private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
     /** By loop index. */
@@ -44,10 +49,12 @@ public final class PeerNetwork extends AbstractNetwork {
     private final AtomicLong nextEphemeralId = new AtomicLong(new SecureRandom().nextLong(1L << 32, 1L << 55));
     private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
 
-    public PeerNetwork(PeerSettings settings, List<SystemEventLoop> loops, MeterRegistry registry) {
+    public PeerNetwork(
+            PeerSettings settings, List<SystemEventLoop> loops, Executor handshakeExecutor, MeterRegistry registry) {
         super(settings.nodeId());
         this.settings = settings;
         this.loops = loops;
+        this.handshakeExecutor = handshakeExecutor;
         this.metrics = new Metrics(
                 registry.counter("lockstep.peer.sent.frames"),
                 registry.counter("lockstep.peer.sent.bytes"),
@@ -85,6 +92,18 @@ public final class PeerNetwork extends AbstractNetwork {
     @Override
     public void setPeerAddress(int nodeId, String hostAndPort) {
         peerAddresses.put(nodeId, hostAndPort);
+    }
+
+    /** Starts TLS on {@code channel}. The signatures and the key agreement run outside its event loop. */
+    void startTls(Channel channel, SslContext context) {
+        SslHandler handler = context.newHandler(channel.alloc(), handshakeExecutor);
+        // PeerProtocol.HANDSHAKE_TIMEOUT_NANOS covers it.
+        handler.setHandshakeTimeoutMillis(0);
+        // By default a dialer also generates a P-256 key, on the event loop.
+        SSLParameters parameters = handler.engine().getSSLParameters();
+        parameters.setNamedGroups(new String[] {"x25519"});
+        handler.engine().setSSLParameters(parameters);
+        channel.pipeline().addFirst(handler);
     }
 
     /** Blocks on name resolution. */

@@ -21,7 +21,9 @@ import java.util.function.Consumer;
 
 /** Creates TCP channels on epoll where it is available, and on NIO elsewhere. */
 public final class Sockets {
-    private static final int KEEPALIVE_IDLE_SECONDS = 30;
+    /** Below the 30 s after which neighbour caches, and some tunnels and firewalls, forget an idle peer. */
+    private static final int KEEPALIVE_IDLE_SECONDS = 20;
+
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
 
     private Sockets() {}
