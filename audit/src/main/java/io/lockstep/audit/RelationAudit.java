@@ -6,6 +6,7 @@ import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Audits every dataflow of one relation at the latest cut.
+ * Audits every dataflow of one relation at one cut.
  *
  * <ol>
  *   <li>Digests the reference query and, meanwhile, every replica. Each replica also compares its disk with its memory.
@@ -45,6 +46,7 @@ final class RelationAudit {
     private final Cut cut;
     private final String relationName;
     private final List<DataflowAudit> dataflows;
+    private final List<Dataflow> skippingDataflows;
     private final Cancellable tablePin;
     private final Cancellable viewPin;
     private Cancellable detailedAudit = Cancellable.NONE;
@@ -53,6 +55,7 @@ final class RelationAudit {
     private RelationAudit(
             AuditContext context,
             int relationId,
+            Cut cut,
             AuditMode mode,
             Consumer<AuditRecord> onFinished,
             Consumer<SqlError> onError) {
@@ -61,14 +64,20 @@ final class RelationAudit {
         this.mode = mode;
         this.onFinished = onFinished;
         this.onError = onError;
-        cut = context.cluster().latestCut();
+        this.cut = cut;
         ClusterMetadata metadata = context.cluster().metadata();
         CatalogObject relation = metadata.catalog().findRelation(relationId);
         relationName = relation == null ? Integer.toString(relationId) : relation.name();
-        dataflows = metadata.dataflows().values().stream()
+        List<Dataflow> readable = metadata.dataflows().values().stream()
                 .filter(dataflow -> dataflow.definition().relationId() == relationId
                         && !dataflow.definition().isChangeFeed()
                         && dataflow.isReadableAt(cut.number()))
+                .toList();
+        skippingDataflows = readable.stream()
+                .filter(dataflow -> AuditCutChoice.skipsCut(dataflow, cut))
+                .toList();
+        dataflows = readable.stream()
+                .filter(dataflow -> !AuditCutChoice.skipsCut(dataflow, cut))
                 .map(dataflow -> new DataflowAudit(context, dataflow, cut, mode))
                 .toList();
         tablePin = context.scanner().pin(cut);
@@ -88,13 +97,18 @@ final class RelationAudit {
         AtomicBoolean isCancelled = new AtomicBoolean();
         AtomicReference<Cancellable> phase = new AtomicReference<>(() -> isCancelled.set(true));
         List<Integer> nodeIds = AuditPlacement.listViewNodeIds(context.cluster().metadata());
-        Steps.runBounded(nodeIds, MAX_CONCURRENT_PINGS, context.workers()::pingNode, () -> {
+        Consumer<Cut> startAtCut = cut -> {
             if (!isCancelled.get()) {
-                RelationAudit audit = new RelationAudit(context, relationId, mode, onFinished, onError);
+                RelationAudit audit = new RelationAudit(context, relationId, cut, mode, onFinished, onError);
                 context.loop().execute(audit.guardStep(audit::computeDigests));
                 phase.set(audit::stop);
             }
-        });
+        };
+        Steps.runBounded(
+                nodeIds,
+                MAX_CONCURRENT_PINGS,
+                context.workers()::pingNode,
+                () -> AuditCutChoice.chooseCut(context, relationId, startAtCut));
         return () -> requireNonNull(phase.get()).cancel();
     }
 
@@ -148,6 +162,8 @@ final class RelationAudit {
     private void finish() {
         AuditFindings findings = new AuditFindings();
         dataflows.forEach(dataflow -> dataflow.reportTo(findings));
+        skippingDataflows.forEach(dataflow -> findings.addFinding(
+                0, "generation " + dataflow.id() + ": not compared, because it lags and skips this cut"));
         if (findings.getMismatchCount() > 0) {
             LOG.error(
                     "{} has {} differing rows at cut {}; see lockstep.audits",
@@ -174,7 +190,9 @@ final class RelationAudit {
     private boolean isComplete() {
         return !dataflows.isEmpty()
                 && dataflows.stream().allMatch(DataflowAudit::coversAllPartitions)
-                && (mode == AuditMode.BACKGROUND || listChecks().stream().noneMatch(ReplicaCheck::isIncomplete));
+                && (mode == AuditMode.BACKGROUND
+                        || (skippingDataflows.isEmpty()
+                                && listChecks().stream().noneMatch(ReplicaCheck::isIncomplete)));
     }
 
     private void fail(SqlError error) {

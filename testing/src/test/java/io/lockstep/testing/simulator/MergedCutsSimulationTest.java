@@ -41,7 +41,7 @@ class MergedCutsSimulationTest {
     @Test
     void viewStaysWithinTheWaitTimeoutAndCoversTheToken() {
         for (int i = 0; i < 12; i++) {
-            List<Long> prices = parsePrices(execute(i % 3, READ_TABLE, READ_VIEW));
+            List<Long> prices = parseNumbers(execute(i % 3, READ_TABLE, READ_VIEW));
 
             assertThat(prices).hasSize(2).isSorted();
         }
@@ -54,14 +54,25 @@ class MergedCutsSimulationTest {
             simulation.runFor(Duration.ofMillis(simulation.random().nextInt(500)));
             Response response = cluster.executeAndWait(i % 3, "BEGIN READ ONLY", READ_TABLE, READ_VIEW, "COMMIT");
             if (response.isSuccess()) {
-                assertThat(parsePrices(response).getLast())
-                        .isEqualTo(parsePrices(response).getFirst());
+                assertThat(parseNumbers(response).getLast())
+                        .isEqualTo(parseNumbers(response).getFirst());
             } else {
                 assertThat(response.sqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
                 failureCount++;
             }
         }
         assertThat(failureCount).isPositive();
+    }
+
+    @Test
+    void auditComparesTheViewAtTheEndOfASpan() {
+        Response verification = execute(0, "SELECT lockstep.verify('by_price') ->> 'row_count'");
+        Response continuousAudits = execute(
+                0,
+                "SELECT count(*) - 1 FROM lockstep.audits WHERE row_count = 50 AND mismatch_count = 0 AND detail = ''");
+
+        assertThat(parseNumbers(verification)).containsExactly(50L);
+        assertThat(parseNumbers(continuousAudits).getFirst()).isGreaterThan(1);
     }
 
     private void scheduleRepricing(SqlClient client) {
@@ -80,7 +91,7 @@ class MergedCutsSimulationTest {
         return response;
     }
 
-    private static List<Long> parsePrices(Response response) {
+    private static List<Long> parseNumbers(Response response) {
         return response.results().stream()
                 .flatMap(List::stream)
                 .map(Long::valueOf)

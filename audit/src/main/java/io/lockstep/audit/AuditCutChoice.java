@@ -1,0 +1,64 @@
+package io.lockstep.audit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Chooses the cut of an audit: the latest or, if an index of the relation merges cuts, the end of its current span. Several
+ * such indexes have no common cut, so each audit takes one at random.
+ */
+final class AuditCutChoice {
+    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+    private static final long TIMEOUT_NANOS = MINUTES.toNanos(1);
+
+    private final AuditContext context;
+    private final long minimumCut;
+    private final long startNanos;
+    private final long mergingDataflowId;
+    private final Consumer<Cut> onChosen;
+
+    private AuditCutChoice(AuditContext context, long minimumCut, long mergingDataflowId, Consumer<Cut> onChosen) {
+        this.context = context;
+        this.minimumCut = minimumCut;
+        this.startNanos = context.loop().nowNanos();
+        this.mergingDataflowId = mergingDataflowId;
+        this.onChosen = onChosen;
+    }
+
+    static void chooseCut(AuditContext context, int relationId, Consumer<Cut> onChosen) {
+        Cut latest = context.cluster().latestCut();
+        List<Dataflow> merging = context.cluster().metadata().dataflows().values().stream()
+                .filter(dataflow -> dataflow.definition().relationId() == relationId
+                        && dataflow.state() == Dataflow.State.ACTIVE
+                        && skipsCut(dataflow, latest))
+                .toList();
+        if (merging.isEmpty()) {
+            onChosen.accept(latest);
+        } else {
+            Dataflow chosen = merging.get(context.loop().random().nextInt(merging.size()));
+            new AuditCutChoice(context, latest.number(), chosen.id(), onChosen).awaitSpanEnd();
+        }
+    }
+
+    static boolean skipsCut(Dataflow dataflow, Cut cut) {
+        return dataflow.mergedCuts().roundUp(cut.number()) != cut.number();
+    }
+
+    private void awaitSpanEnd() {
+        Cut latest = context.cluster().latestCut();
+        Dataflow dataflow = context.cluster().metadata().dataflows().get(mergingDataflowId);
+        long spanEnd =
+                dataflow == null ? latest.number() : dataflow.mergedCuts().roundUp(minimumCut);
+        if (spanEnd > latest.number() && context.loop().nowNanos() - startNanos < TIMEOUT_NANOS) {
+            context.loop().schedule(POLL_INTERVAL_NANOS, this::awaitSpanEnd);
+        } else {
+            onChosen.accept(Objects.requireNonNullElse(context.cluster().findCut(spanEnd), latest));
+        }
+    }
+}
