@@ -31,7 +31,7 @@ public record DatabaseUrl(
     /** {@link URI} cannot parse an authority with several hosts. */
     private static final Pattern SYNTAX =
             Pattern.compile("postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^@/]*))?@)?"
-                    + "(?<hosts>[^@/?]+)(?:/(?<database>[^?]*))?(?:\\?(?<query>.*))?");
+                    + "(?<hosts>[^@/?]+)(?:/(?<database>[^@?]*))?(?:\\?(?<query>(?:[^&=]+=[^&]*+|&)*))?");
 
     public static DatabaseUrl parse(String url) {
         Matcher matcher = SYNTAX.matcher(url.strip());
@@ -41,7 +41,7 @@ public record DatabaseUrl(
         Map<String, String> parameters = new TreeMap<>(Maps.transformValues(
                 Splitter.on('&')
                         .omitEmptyStrings()
-                        .withKeyValueSeparator('=')
+                        .withKeyValueSeparator(Splitter.on('=').limit(2))
                         .split(Strings.nullToEmpty(matcher.group("query"))),
                 DatabaseUrl::decode));
         String user = chooseFirst(

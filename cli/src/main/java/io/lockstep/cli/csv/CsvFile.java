@@ -107,6 +107,15 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
                 .filter(row -> row.lineNumber() > header.lineNumber() && !row.isBlank());
     }
 
+    /** Returns the non-blank rows above the header. */
+    List<Row> readTitleRows() throws IOException {
+        try (Stream<Row> rows = readAllRows(path, charset, format)) {
+            return rows.takeWhile(row -> row.lineNumber() < header.lineNumber())
+                    .filter(row -> !row.isBlank())
+                    .toList();
+        }
+    }
+
     private static Stream<Row> readAllRows(Path path, Charset charset, CSVFormat format) throws IOException {
         BOMInputStream input = BOMInputStream.builder()
                 .setPath(path)

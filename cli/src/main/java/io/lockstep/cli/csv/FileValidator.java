@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -47,6 +48,12 @@ final class FileValidator {
 
     /** Returns the number of rows, or throws an {@link IllegalArgumentException} that lists the first errors. */
     long validate(Runnable onRow) throws IOException {
+        file.readTitleRows().stream()
+                .filter(this::isDataRow)
+                .forEach(row -> errorsByLine.put(
+                        row.lineNumber(),
+                        "line " + row.lineNumber()
+                                + " is a valid row above the header; move it below, or delete it if it is a title"));
         long rowCount = 0;
         try (Stream<CsvFile.Row> stream = file.readDataRows()) {
             for (Iterator<CsvFile.Row> rows = stream.iterator();
@@ -67,6 +74,18 @@ final class FileValidator {
                 file.path(),
                 String.join("\n  ", errorsByLine.values()));
         return rowCount;
+    }
+
+    /** Tells a title from a row that, for example, sorting the file has moved above the header. */
+    private boolean isDataRow(CsvFile.Row row) {
+        try {
+            return Arrays.stream(converter.convert(row))
+                            .filter(Objects::nonNull)
+                            .count()
+                    > 1;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     private void checkUniqueKeys(long lineNumber, Object[] values) throws IOException {

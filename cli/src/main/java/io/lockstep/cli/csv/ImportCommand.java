@@ -103,6 +103,9 @@ public final class ImportCommand implements Callable<Integer> {
             try (RowProgress progress = new RowProgress("Validating", RowProgress.UNKNOWN_TOTAL)) {
                 rowCount = new FileValidator(file, mapping, converter).validate(() -> progress.advance(1));
             }
+            file.readTitleRows()
+                    .forEach(row ->
+                            System.err.println("Skipping line " + row.lineNumber() + ", which is above the header."));
             loadRows(file, mapping, converter, rowCount);
             return 0;
         } catch (UncheckedIOException e) {

@@ -2,7 +2,9 @@ package io.lockstep.cli.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -50,10 +52,17 @@ public final class NodeDefaults implements IDefaultValueProvider {
 
     private static Properties readConfigFile(String file, OptionSpec option) {
         try {
-            Properties properties = PropertyFiles.read(Path.of(file));
-            for (String key : properties.stringPropertyNames()) {
-                checkArgument(option.command().findOption(key) != null, "unknown setting '%s'", key);
-            }
+            Properties properties = new Properties();
+            Maps.fromProperties(PropertyFiles.read(Path.of(file))).forEach((key, value) -> {
+                String name = Ascii.toLowerCase(key).replace('_', '-');
+                checkArgument(option.command().optionsMap().containsKey("--" + name), "unknown setting '%s'", key);
+                // In this format both would become part of the value, and so name another zone or directory.
+                checkArgument(
+                        !value.matches("[\"'].*|.*\\s#.*"),
+                        "the value of '%s' must have no quotes and no trailing comment",
+                        key);
+                checkArgument(properties.put(name, value) == null, "'%s' is set twice", name);
+            });
             return properties;
         } catch (IOException | IllegalArgumentException e) {
             throw new picocli.CommandLine.ParameterException(

@@ -60,6 +60,13 @@ class CsvReadingTest {
     }
 
     @Test
+    void refusesDataAboveTheHeader() throws IOException {
+        assertThatThrownBy(() -> readRows("1,a,,\n" + HEADER + "2,b,,"))
+                .hasMessageContaining("line 1 is a valid row above the header");
+        assertThat(readRows("2024,,,\nSeller,Zoë,,\n" + HEADER + "2,b,,")).hasSize(1);
+    }
+
+    @Test
     void refusesAmbiguousValues() {
         assertThatThrownBy(() -> readRows(HEADER + "1,a,\"1,234\",\n2,b,,01/02/2024\n1E+15,c,,"))
                 .hasMessageContainingAll("--decimal-mark", "--date-order", "rounded by a spreadsheet");
