@@ -20,6 +20,8 @@ SELECT a.id, b.id FROM codes a JOIN codes b ON a.free = b.wide ORDER BY 1, 2;
 SELECT '{abcd}'::varchar(2)[], '{"a  "}'::bpchar[], '{a}'::char(2)[];
 REFRESH MATERIALIZED VIEW code_counts;
 REFRESH MATERIALIZED VIEW all_codes;
+CREATE MATERIALIZED VIEW converted_members AS SELECT id FROM codes WHERE wide IN (SELECT varying FROM codes) AND id * 1.0 IN (SELECT id FROM codes);
+TABLE converted_members;
 SELECT * FROM code_counts ORDER BY 1;
 SELECT * FROM code_counts WHERE code = 'ab';
 SELECT * FROM all_codes WHERE code = 'ab' ORDER BY octet_length(code);

@@ -45,6 +45,7 @@ public final class PreparedQuery {
     private final Catalog catalog;
     private final Plan plan;
     private final boolean requiresLatest;
+    private final boolean scansAllShards;
     private final List<Plan.Scan> storedScans;
     private final @Nullable ScanQuery wholeQuery;
     /** The key ranges of the table scans that name their shard key values. */
@@ -61,11 +62,10 @@ public final class PreparedQuery {
      */
     private final Evaluator @Nullable [] singleRowOutputs;
 
-    /** Prepares {@code boundPlan}. If {@code requiresLatest}, a scan reflects all acknowledged writes in any session. */
-    public PreparedQuery(Catalog catalog, Plan boundPlan, boolean requiresLatest) {
+    /** Prepares {@code boundPlan}. If {@code readsLatestTables}, its table scans reflect the writes acknowledged to anyone. */
+    public PreparedQuery(Catalog catalog, Plan boundPlan, boolean readsLatestTables) {
         this.catalog = catalog;
         this.plan = ExtremeRewriter.rewrite(boundPlan);
-        this.requiresLatest = requiresLatest;
         storedScans = Plans.getScans(plan).stream()
                 .filter(scan -> !(scan instanceof Plan.SystemScan))
                 .toList();
@@ -75,6 +75,9 @@ public final class PreparedQuery {
             addKeyedPath(query);
             return null;
         });
+        scansAllShards =
+                storedScans.stream().filter(Plan.TableScan.class::isInstance).count() > keyedPaths.size();
+        requiresLatest = readsLatestTables && scansAllShards;
         boolean scansOnce = storedScans.size() == 1
                 && !containsExpression(
                         plan,
@@ -162,8 +165,6 @@ public final class PreparedQuery {
             throw new SqlException(ShardResult.STALE_PLAN);
         }
         session.token().addReadCut(snapshot.cut().number());
-        boolean scansAllShards =
-                storedScans.stream().filter(Plan.TableScan.class::isInstance).count() > keyedPaths.size();
         return scansAllShards
                 ? new TableScanLease(
                         rows, session.lane().loop(), session.lane().resources().scanPermits())

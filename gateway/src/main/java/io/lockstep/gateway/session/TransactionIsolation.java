@@ -18,6 +18,7 @@ public final class TransactionIsolation {
 
     private @Nullable Snapshot snapshot;
     private boolean hasReadWithoutLock;
+    private boolean hasWrite;
 
     TransactionIsolation(Session session, Transaction transaction) {
         this.session = session;
@@ -35,7 +36,7 @@ public final class TransactionIsolation {
 
     /** Returns whether a read must hold the lock on its shard key value. */
     public boolean locksReads() {
-        return (transaction.isInBlock() || transaction.hasLocked())
+        return (transaction.isInBlock() || transaction.hasLocked() || hasWrite)
                 && !isReadOnly()
                 && getLevel() != Isolation.READ_COMMITTED;
     }
@@ -54,6 +55,11 @@ public final class TransactionIsolation {
         }
         level = modes.isolation() == null ? getLevel() : modes.isolation();
         isReadOnly = modes.isReadOnly() == null ? isReadOnly() : modes.isReadOnly();
+    }
+
+    /** Records the start of a write statement, whose own reads come before its lock. */
+    public void recordWrite() {
+        hasWrite = true;
     }
 
     /** Records a read of a view or of unlocked rows, if the isolation level allows one. */
@@ -124,6 +130,7 @@ public final class TransactionIsolation {
         level = null;
         isReadOnly = null;
         hasReadWithoutLock = false;
+        hasWrite = false;
     }
 
     private static SqlException createIsolationError() {

@@ -59,10 +59,9 @@ public final class PreparedWrite implements ShardCall.Replanner {
         computations = command.computedParameters().stream()
                 .map(expression -> compileParameter(catalog, expression))
                 .toList();
-        // An UPDATE or DELETE must find the keys of all acknowledged rows, not only those that its session has seen.
-        source = command.source() == null
-                ? null
-                : new PreparedQuery(catalog, command.source(), !(command.plan() instanceof WritePlan.Insert));
+        // A write makes what it has read permanent, so it must find all acknowledged rows, not only those that its
+        // session has seen.
+        source = command.source() == null ? null : new PreparedQuery(catalog, command.source(), true);
         shardKeyUpdateFactory =
                 command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
                         ? parameterCount -> new ShardKeyUpdate(catalog, update, parameterCount)
@@ -71,6 +70,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     /** Queues the statement in the session's transaction. */
     public CompletableFuture<WriteOutcome> execute(Session session, Object[] parameters) {
+        session.transaction().isolation().recordWrite();
         if (source != null) {
             return source.open(session, parameters)
                     .thenCompose(rows -> new RowStreamWriter(session, this, parameters).writeAll(rows));
@@ -160,7 +160,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private static ParameterComputation compileParameter(Catalog catalog, Expression expression) {
         if (Expressions.containsSubquery(expression)) {
             PreparedQuery query =
-                    new PreparedQuery(catalog, new Plan.Project(Plans.SINGLE_ROW, List.of(expression)), false);
+                    new PreparedQuery(catalog, new Plan.Project(Plans.SINGLE_ROW, List.of(expression)), true);
             return (context, index) -> query.collectRows(context.session(), context.parameters())
                     .thenAccept(rows -> context.parameters()[index] = rows.getFirst()[0]);
         }

@@ -35,10 +35,15 @@ final class SubqueryDecorrelator {
         if (conjunct instanceof Expression.ArrayComparison in
                 && !in.isAll()
                 && in.operator() == ComparisonOperator.EQUAL
-                && in.array() instanceof Expression.Subquery subquery
+                && (in.array() instanceof Expression.Cast cast ? cast.operand() : in.array())
+                        instanceof Expression.Subquery subquery
                 && subquery.kind() == Expression.SubqueryKind.ARRAY) {
             outerKeys.add(in.left());
-            innerKeys.add(Plans.getColumnReferences(subquery.plan()).getFirst());
+            Expression element = Plans.getColumnReferences(subquery.plan()).getFirst();
+            innerKeys.add(
+                    in.array() instanceof Expression.Cast cast
+                            ? new Expression.Cast(element, cast.type().elementType(), cast.isExplicit())
+                            : element);
             return createSemiJoin(input, subquery.plan(), false);
         }
         Expression operand = conjunct instanceof Expression.Not not ? not.operand() : conjunct;

@@ -63,6 +63,28 @@ class TransactionIT extends TwoSessionFixture {
     }
 
     @Test
+    void serializableWriteOutsideABlockMayReadItsOwnKey() throws Exception {
+        first.execute("SET default_transaction_isolation = 'serializable'");
+
+        assertThat(first.query(bind("INSERT INTO entries SELECT id, balance FROM accounts WHERE id = @ RETURNING id")))
+                .isEqualTo("100");
+        first.assertFails("25000", bind("INSERT INTO entries SELECT id, 1 FROM balances WHERE id = @"));
+    }
+
+    @Test
+    void tableScanOfAWriteIncludesTheWritesOfOtherSessions() throws Exception {
+        for (int id = 0; id < 100; id++) {
+            second.execute(bind("UPDATE accounts SET balance = " + id + " WHERE id = @"));
+            String source = id % 2 == 0
+                    ? "SELECT id, balance FROM accounts WHERE id >= @"
+                    : "VALUES (@, (SELECT balance FROM accounts WHERE id >= @))";
+
+            assertThat(first.query(bind("INSERT INTO entries " + source + " RETURNING id")))
+                    .isEqualTo(Integer.toString(id));
+        }
+    }
+
+    @Test
     void rollbackToSavepointKeepsTheLockOfASerializableRead() throws Exception {
         first.execute(
                 "BEGIN ISOLATION LEVEL SERIALIZABLE",
