@@ -87,13 +87,16 @@ public final class CopyEncoder {
             }
             int start = line.size();
             TextFormat.write(line, values[i], valueTypes[i], timeZone);
-            if (hasSpecialByte(start) || (isCsv() && looksLikeMarker(start))) {
+            // The decoder drops a byte-order mark at the start of its input.
+            boolean startsWithMark =
+                    i == 0 && LineCopyDecoder.skipByteOrderMark(line.array(), start, line.size()) > start;
+            if (startsWithMark || hasSpecialByte(start) || (isCsv() && looksLikeMarker(start))) {
                 byte[] field = Arrays.copyOfRange(line.array(), start, line.size());
                 line.setSize(start);
                 if (isCsv()) {
                     writeQuoted(field);
                 } else {
-                    writeEscaped(field);
+                    writeEscaped(field, startsWithMark);
                 }
             }
         }
@@ -118,7 +121,10 @@ public final class CopyEncoder {
         return Arrays.equals(line.array(), fieldStart, line.size(), marker, 0, marker.length);
     }
 
-    private void writeEscaped(byte[] field) {
+    private void writeEscaped(byte[] field, boolean escapesFirstByte) {
+        if (escapesFirstByte) {
+            line.writeByte('\\');
+        }
         for (byte current : field) {
             int controlIndex = TextCopyDecoder.CONTROL_CHARACTERS.indexOf(current);
             if (isSpecialByte[current & 0xFF]) {

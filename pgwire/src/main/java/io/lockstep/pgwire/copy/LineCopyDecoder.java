@@ -49,7 +49,7 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
                 scannedBytes = end - position;
                 return null;
             }
-            int start = lineNumber == 0 ? skipByteOrderMark(bytes, end) : position;
+            int start = lineNumber == 0 ? skipByteOrderMark(bytes, position, end) : position;
             isAfterCarriageReturn = end < buffer.size() && bytes[end] == '\r';
             position = Math.min(end + 1, buffer.size());
             scannedBytes = 0;
@@ -72,11 +72,12 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
         position++;
     }
 
-    private int skipByteOrderMark(byte[] bytes, int lineEnd) {
-        int markEnd = position + BYTE_ORDER_MARK.length;
-        return markEnd <= lineEnd && Arrays.equals(bytes, position, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+    /** Returns the offset after a byte-order mark at {@code start}, or {@code start} if there is none. */
+    static int skipByteOrderMark(byte[] bytes, int start, int end) {
+        int markEnd = start + BYTE_ORDER_MARK.length;
+        return markEnd <= end && Arrays.equals(bytes, start, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
                 ? markEnd
-                : position;
+                : start;
     }
 
     private Object[] decodeLine(byte[] bytes, int start, int end) {

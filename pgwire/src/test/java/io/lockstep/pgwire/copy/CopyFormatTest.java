@@ -77,6 +77,16 @@ class CopyFormatTest {
     }
 
     @Test
+    void valueThatStartsWithAByteOrderMarkRoundTrips() {
+        List<List<Object>> rows = List.of(List.of("\uFEFFa", 1L));
+        for (CopyOptions options : ALL_OPTIONS) {
+            assertThat(decode(options, COLUMNS.reversed(), encode(options, COLUMNS.reversed(), rows)))
+                    .as("%s", options)
+                    .isEqualTo(rows);
+        }
+    }
+
+    @Test
     void errorNamesTheLineAndColumn() {
         assertThatThrownBy(() -> decode(CSV, "1,a\nx,b\n".getBytes(UTF_8)))
                 .isInstanceOfSatisfying(
@@ -110,8 +120,12 @@ class CopyFormatTest {
     }
 
     private static byte[] encode(CopyOptions options, List<List<Object>> rows) {
+        return encode(options, COLUMNS, rows);
+    }
+
+    private static byte[] encode(CopyOptions options, List<ResultColumn> columns, List<List<Object>> rows) {
         ByteWriter messages = new ByteWriter();
-        CopyEncoder encoder = new CopyEncoder(options, COLUMNS, ZoneOffset.UTC);
+        CopyEncoder encoder = new CopyEncoder(options, columns, ZoneOffset.UTC);
         encoder.writeStart(messages);
         rows.forEach(row -> encoder.writeRow(messages, row.toArray()));
         encoder.writeEnd(messages);
@@ -127,7 +141,11 @@ class CopyFormatTest {
     }
 
     private List<List<Object>> decode(CopyOptions options, byte[] data) {
-        CopyDecoder decoder = CopyDecoder.create(options, "notes", COLUMNS, ZoneOffset.UTC);
+        return decode(options, COLUMNS, data);
+    }
+
+    private List<List<Object>> decode(CopyOptions options, List<ResultColumn> columns, byte[] data) {
+        CopyDecoder decoder = CopyDecoder.create(options, "notes", columns, ZoneOffset.UTC);
         List<List<Object>> rows = new ArrayList<>();
         for (int offset = 0; offset < data.length; ) {
             int length = Math.min(data.length - offset, random.nextInt(1, 12));
