@@ -96,7 +96,7 @@ Profiles did not explain the tail. A temporary watchdog that printed the stack o
 - **Lag of over 100 ms split a node's views**, so reads without a token waited. The tolerance is now 20 cut intervals,
   counted from the node's newest view.
 - With 4 projector partitions, all views lagged together for about a second at a time. We suspect one projector's
-  collection, since every consumer depends on every partition. 8 partitions hid it. Subscribing to both twins was not built.
+  collection, since every consumer depends on every partition. 8 partitions hid it. Subscribing to both replicas was not built.
 
 **A wrong guess:** shard nodes used 66% of their CPU at 930 writes/s and 71% at 2,500, so we expected a minimum round
 interval to free a lot. It took them to 62%, and their packets from 38,000/s to 29,000/s.

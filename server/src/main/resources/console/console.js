@@ -55,7 +55,7 @@ function listViews({ builds = [], positions = [], audits = [] }) {
 }
 
 /** @param {Status} status @param {View[]} views */
-function createVerdict({ error, shards = [], nodes = [] }, views) {
+function createHealthLabel({ error, shards = [], nodes = [] }, views) {
   /** @param {(view: View) => unknown} condition */
   const findViews = (condition) => views.filter(condition).map((view) => view.name);
   /** @type {[Severity, string, (string | number)[]][]} */
@@ -110,7 +110,7 @@ function describeAudit(audit) {
 function renderStatus(status) {
   const { nodes = [], shards = [] } = status;
   const views = listViews(status);
-  getElement("verdict").replaceChildren(createVerdict(status, views));
+  getElement("health").replaceChildren(createHealthLabel(status, views));
   renderTable(
     "views",
     views.map(({ name, positions, audit, build }) => [
@@ -185,7 +185,7 @@ async function pollStatus(authorization) {
     renderStatus(status);
     renderHistory(status);
   } catch (error) {
-    getElement("verdict").replaceChildren(createLabel("bad", /** @type {Error} */ (error).message));
+    getElement("health").replaceChildren(createLabel("bad", /** @type {Error} */ (error).message));
   }
   if (getElement("login").hidden) setTimeout(pollStatus, POLL_INTERVAL_MS, authorization);
 }

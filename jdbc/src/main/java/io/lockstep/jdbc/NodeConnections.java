@@ -20,7 +20,7 @@ import org.postgresql.core.BaseConnection;
 
 /**
  * The physical connections behind one JDBC connection. The <em>primary</em> one holds transactions and session state;
- * the others are in auto-commit mode and run only routed statements. The primary is the <em>home</em> connection, except
+ * the others are in auto-commit mode and run only routed statements. The primary is the <em>default</em> connection, except
  * from the start of a routed transaction until the next statement after it.
  */
 final class NodeConnections {
@@ -36,7 +36,7 @@ final class NodeConnections {
     private final int replicaOffset = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     private volatile NodeConnection primary;
     private volatile boolean isClosed;
-    private NodeConnection home;
+    private NodeConnection defaultConnection;
     private boolean hasSessionState;
     private boolean isAutoCommit = true;
 
@@ -47,8 +47,8 @@ final class NodeConnections {
         this.topology = topology;
         this.properties = properties;
         this.token = token;
-        home = connectToAny();
-        primary = home;
+        defaultConnection = connectToAny();
+        primary = defaultConnection;
     }
 
     NodeConnection getPrimary() {
@@ -79,9 +79,9 @@ final class NodeConnections {
         pinCount += difference;
     }
 
-    /** Moves the primary to one of {@code nodeIds}, or else home, unless it is pinned. Requires {@link #canRoute}. */
+    /** Moves the primary to one of {@code nodeIds}, or else to the default, unless it is pinned. Requires {@link #canRoute}. */
     void movePrimary(List<Integer> nodeIds) throws SQLException {
-        NodeConnection target = selectConnection(nodeIds, home);
+        NodeConnection target = selectConnection(nodeIds, defaultConnection);
         if (pinCount == 0 && !target.equals(primary)) {
             target.connection.setAutoCommit(isAutoCommit);
             primary.connection.setAutoCommit(true);
@@ -114,12 +114,12 @@ final class NodeConnections {
         }
         topology.markFailed(broken.address);
         connections.remove(broken.address, broken);
-        if (broken.equals(home)) {
-            home = connectToAny();
+        if (broken.equals(defaultConnection)) {
+            defaultConnection = connectToAny();
         }
         if (broken.equals(primary)) {
-            home.connection.setAutoCommit(isAutoCommit);
-            primary = home;
+            defaultConnection.connection.setAutoCommit(isAutoCommit);
+            primary = defaultConnection;
         }
         return true;
     }

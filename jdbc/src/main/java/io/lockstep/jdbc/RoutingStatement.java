@@ -167,7 +167,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
         return "57P01".equals(failure.getSQLState()) && !call.getName().endsWith("Batch");
     }
 
-    /** A transaction runs at the leader of the shard that its first statement names, and otherwise at home. */
+    /** A transaction runs at the leader of the shard that its first statement names, and otherwise at the default node. */
     private NodeConnection selectNode(@Nullable Route route) throws SQLException {
         boolean isAutoCommit = connections.isAutoCommit();
         List<Integer> nodeIds = route == null || (route.readsView() && !isAutoCommit)

@@ -31,7 +31,7 @@ public record ClusterMetadata(
     private static final long LARGE_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
     private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250);
 
-    /** For each cut a projector sends to every partition, and to both replicas of each if its twin is down. */
+    /** For each cut a projector sends to every partition, and to both replicas of each if its sibling is down. */
     private static final long CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION = MILLISECONDS.toNanos(2);
 
     /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Chooses among the replicas of a producer partition, alike for all subscriptions of one subscriber, so that their
- * frames keep sharing a message. It avoids a replica that is not responsive or that another one has outrun.
+ * frames keep sharing a message. It avoids a replica that is not responsive or that lags behind another.
  */
 final class ProducerSelector {
     /** A slow replica looks healthy while nobody subscribes to it, so subscribers return rarely and one by one. */

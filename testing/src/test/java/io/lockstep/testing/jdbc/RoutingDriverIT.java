@@ -184,10 +184,10 @@ class RoutingDriverIT {
     void transactionsStartElsewhereAfterTheLossOfTheirLeader() throws Exception {
         try (Connection connection = connect("")) {
             connection.setAutoCommit(false);
-            String homeUrl = connection.getMetaData().getURL();
+            String defaultUrl = connection.getMetaData().getURL();
             for (int count = 1; count <= 60; count++) {
                 if (count == 30) {
-                    cluster.killNode(homeUrl.contains(":" + cluster.getSqlPort(0) + "/") ? 1 : 0);
+                    cluster.killNode(defaultUrl.contains(":" + cluster.getSqlPort(0) + "/") ? 1 : 0);
                 }
                 addPayment(connection, 4);
                 connection.commit();

@@ -72,16 +72,16 @@ class BrowserIT {
         cluster.execute("CREATE MATERIALIZED VIEW \"<b>markup</b>\" AS SELECT seller_id FROM sellers");
         browser.get(httpUrl);
         signIn("wrong");
-        waitForText(By.id("verdict"), "password authentication failed");
+        waitForText(By.id("health"), "password authentication failed");
         assertThat(browser.findElement(By.id("dashboard")).isDisplayed()).isFalse();
 
         signIn(cluster.getPassword());
-        waitForText(By.id("verdict"), "All views are in step");
+        waitForText(By.id("health"), "All views are in step");
         assertThat(browser.findElement(By.id("views")).getText())
                 .contains("order_history", "rows equal", "<b>markup</b>");
 
         cluster.killNode(2);
-        waitForText(By.id("verdict"), "Nodes that are not up: 2");
+        waitForText(By.id("health"), "Nodes that are not up: 2");
         Files.write(
                 Commands.PROJECT_ROOT.resolve("testing/target/console.png"), browser.getScreenshotAs(OutputType.BYTES));
         cluster.startStoppedNodes();
