@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds the response to a command until its outcome is committed and, for a schema change, effective everywhere. */
 final class CommandResponses {
     /** Below the client's attempt timeout, so that it can tell a long build from an unreachable controller. */
-    private static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(400);
+    static final long MAX_HOLD_NANOS = MILLISECONDS.toNanos(400);
 
     private record Waiter(UUID requestId, Consumer<Message> responder, long deadlineNanos) {}
 

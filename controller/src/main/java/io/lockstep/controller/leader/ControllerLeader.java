@@ -106,7 +106,7 @@ public final class ControllerLeader {
                 responses.addWaiter(requestId, responder);
                 advanceCommands();
             }
-            case ControllerMessage.FetchFreshCut _ -> freshCuts.addRequest(responder);
+            case ControllerMessage.FetchFreshCut(UUID requestId) -> freshCuts.addRequest(requestId, responder);
             case ControllerMessage.FetchCuts(long firstNumber, int maxCount) ->
                 responder.accept(queries.fetchCuts(firstNumber, maxCount));
             case ControllerMessage.FetchStatus _ -> responder.accept(queries.fetchStatus());
@@ -124,6 +124,7 @@ public final class ControllerLeader {
 
     public void close() {
         draft.close();
+        freshCuts.close();
     }
 
     /** Pushes the new leader hint down the tree, so that no node has to time out first. */
@@ -156,6 +157,7 @@ public final class ControllerLeader {
         pendingJoins.clear();
         nodes.updateLiveness(TICK_NANOS);
         advanceCommands();
+        freshCuts.answerExpiredRequests();
         draft.schedule(TICK_NANOS, this::tick);
     }
 

@@ -1,88 +1,155 @@
 package io.lockstep.controller.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.GroupPlacement;
-import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds cuts that cover every acknowledged write. A round has each shard's leader confirm its position with a quorum;
- * requests share a round only if they arrived before it started.
+ * Finds cuts that cover every acknowledged write. A round asks the shard leaders to confirm their positions with a quorum.
+ * A request needs one confirmation for each shard, from any round that started after the request first arrived.
  */
 final class FreshCutRounds {
-    private static final long ROUND_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
-    private static final int MAX_QUEUED_REQUESTS = 65_536;
+    /** The next round starts after this long even if the current one lacks confirmations. */
+    private static final long ROUND_RETRY_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final long CONFIRMATION_TIMEOUT_NANOS = SECONDS.toNanos(10);
+    private static final int MAX_REQUEST_COUNT = 65_536;
+
+    private record Waiter(UUID requestId, long firstRound, long deadlineNanos, Consumer<Message> responder) {}
 
     private final RpcEndpoint rpc;
     private final Draft draft;
-    private final BitSet confirmedShards = new BitSet();
-    private List<Consumer<Message>> queued = new ArrayList<>();
-    private List<Consumer<Message>> running = List.of();
-    private int pendingCallCount;
+    private final long[] confirmedRoundsByShard;
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    /** Lets a request that was told to retry keep its confirmations. */
+    private final LinkedHashMap<UUID, Long> firstRoundsByRequestId = new LinkedHashMap<>();
+
+    /** Set while a round runs. */
+    private @Nullable Cancellable retryTimer;
+
+    private long startedRound;
+    private long requestedRound;
+
+    /** The latest round for which every shard has confirmed, in it or in a later one. */
+    private long confirmedRound;
 
     FreshCutRounds(RpcEndpoint rpc, Draft draft) {
         this.rpc = rpc;
         this.draft = draft;
+        this.confirmedRoundsByShard = new long[draft.latestCut().shardCount()];
     }
 
-    void addRequest(Consumer<Message> responder) {
-        if (queued.size() >= MAX_QUEUED_REQUESTS) {
+    void addRequest(UUID requestId, Consumer<Message> responder) {
+        if (waiters.size() >= MAX_REQUEST_COUNT) {
             responder.accept(new ControllerMessage.RetryLater("the overloaded controller"));
             return;
         }
-        queued.add(responder);
-        if (running.isEmpty()) {
+        long firstRound = Objects.requireNonNullElse(firstRoundsByRequestId.remove(requestId), startedRound + 1);
+        waiters.add(new Waiter(
+                requestId, firstRound, draft.loop().nowNanos() + CommandResponses.MAX_HOLD_NANOS, responder));
+        requestedRound = Math.max(requestedRound, firstRound);
+        if (firstRound <= confirmedRound) {
+            answerConfirmedRequests();
+        } else if (retryTimer == null) {
             startRound();
         }
     }
 
+    /** Tells the clients that have waited long which shard is missing, before their own attempts time out. */
+    void answerExpiredRequests() {
+        long nowNanos = draft.loop().nowNanos();
+        for (Waiter waiter : removeWaiters(candidate -> nowNanos - candidate.deadlineNanos() > 0)) {
+            firstRoundsByRequestId.put(waiter.requestId(), waiter.firstRound());
+            if (firstRoundsByRequestId.size() > MAX_REQUEST_COUNT) {
+                firstRoundsByRequestId.pollFirstEntry();
+            }
+            String reason = waiter.firstRound() <= confirmedRound
+                    ? "the controller to commit a cut"
+                    : "the leader of shard " + Longs.indexOf(confirmedRoundsByShard, confirmedRound);
+            waiter.responder().accept(new ControllerMessage.RetryLater(reason));
+        }
+    }
+
+    /** Sends the waiting clients to the next controller leader. */
+    void close() {
+        removeWaiters(_ -> true).forEach(waiter -> waiter.responder().accept(ControllerMessage.NOT_LEADER));
+    }
+
+    /** Without a new request, this repeats the last round for the shards that have not confirmed. */
     private void startRound() {
-        running = queued;
-        queued = new ArrayList<>();
-        confirmedShards.clear();
-        Set<Integer> leaderIds =
-                new TreeSet<>(Lists.transform(draft.metadata().current().shards(), GroupPlacement::leaderId));
-        leaderIds.remove(GroupPlacement.NO_LEADER);
-        pendingCallCount = leaderIds.size() + 1;
+        long round = requestedRound;
+        startedRound = round;
+        Set<Integer> leaderIds = new TreeSet<>();
+        for (GroupPlacement shard : draft.metadata().current().shards()) {
+            if (confirmedRoundsByShard[shard.groupId()] < requestedRound
+                    && shard.leaderId() != GroupPlacement.NO_LEADER) {
+                leaderIds.add(shard.leaderId());
+            }
+        }
         for (int nodeId : leaderIds) {
-            Address feed = Service.CLUSTER_FEED.addressOn(nodeId);
-            rpc.call(feed, new FeedMessage.ConfirmCommits(), ROUND_TIMEOUT_NANOS, this::onResponse, this::countDown);
+            rpc.call(
+                    Service.CLUSTER_FEED.addressOn(nodeId),
+                    new FeedMessage.ConfirmCommits(),
+                    CONFIRMATION_TIMEOUT_NANOS,
+                    response -> onConfirmed(round, ((FeedMessage.GroupReport) response).commits()),
+                    () -> {});
         }
-        countDown();
+        retryTimer = draft.loop().schedule(ROUND_RETRY_NANOS, this::endRound);
     }
 
-    private void onResponse(Message response) {
-        List<FeedMessage.Commit> commits = ((FeedMessage.GroupReport) response).commits();
-        draft.recordCommits(commits);
-        commits.forEach(commit -> confirmedShards.set(commit.shardId()));
-        countDown();
-    }
-
-    private void countDown() {
-        if (--pendingCallCount > 0) {
-            return;
+    private void endRound() {
+        if (retryTimer != null) {
+            retryTimer.cancel();
+            retryTimer = null;
         }
-        int missingShardId = confirmedShards.nextClearBit(0);
-        Message response = missingShardId < draft.latestCut().shardCount()
-                ? new ControllerMessage.RetryLater("the leader of shard " + missingShardId)
-                : new ControllerMessage.Completed(draft.requireCoveringCut());
-        List<Consumer<Message>> responders = running;
-        draft.runAfterCommit(() -> responders.forEach(responder -> responder.accept(response)));
-        running = List.of();
-        if (!queued.isEmpty()) {
+        if (waiters.stream().anyMatch(waiter -> waiter.firstRound() > confirmedRound)) {
             startRound();
         }
+    }
+
+    private void onConfirmed(long round, List<FeedMessage.Commit> commits) {
+        draft.recordCommits(commits);
+        for (FeedMessage.Commit commit : commits) {
+            confirmedRoundsByShard[commit.shardId()] = Math.max(confirmedRoundsByShard[commit.shardId()], round);
+        }
+        if (Longs.min(confirmedRoundsByShard) > confirmedRound) {
+            confirmedRound = Longs.min(confirmedRoundsByShard);
+            answerConfirmedRequests();
+            if (confirmedRound == startedRound) {
+                endRound();
+            }
+        }
+    }
+
+    private void answerConfirmedRequests() {
+        long round = confirmedRound;
+        Message response = new ControllerMessage.Completed(draft.requireCoveringCut());
+        draft.runAfterCommit(() -> removeWaiters(waiter -> waiter.firstRound() <= round)
+                .forEach(waiter -> waiter.responder().accept(response)));
+    }
+
+    private List<Waiter> removeWaiters(Predicate<Waiter> condition) {
+        List<Waiter> removed = waiters.stream().filter(condition).toList();
+        waiters.removeIf(condition);
+        return removed;
     }
 }

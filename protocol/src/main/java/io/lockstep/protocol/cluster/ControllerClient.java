@@ -159,7 +159,8 @@ public final class ControllerClient {
      * may not have reached it yet. Needs every shard, and fails with 55P03 after about {@code timeoutNanos}.
      */
     public void fetchFreshCut(long timeoutNanos, LongConsumer onCut, Consumer<SqlError> onError) {
-        new Call(new ControllerMessage.FetchFreshCut(), timeoutNanos, unwrapValue(onCut), onError).send();
+        new Call(new ControllerMessage.FetchFreshCut(createRequestId()), timeoutNanos, unwrapValue(onCut), onError)
+                .send();
     }
 
     /** Returns 1 to {@code maxCount} consecutive cuts from the existing cut {@code firstNumber}, or 72000 if it expired. */
@@ -174,7 +175,11 @@ public final class ControllerClient {
     }
 
     private Cancellable execute(ControllerCommand command, LongConsumer onValue, Consumer<SqlError> onError) {
-        return execute(new UUID(loop.random().nextLong(), loop.random().nextLong()), command, onValue, onError);
+        return execute(createRequestId(), command, onValue, onError);
+    }
+
+    private UUID createRequestId() {
+        return new UUID(loop.random().nextLong(), loop.random().nextLong());
     }
 
     private Cancellable execute(

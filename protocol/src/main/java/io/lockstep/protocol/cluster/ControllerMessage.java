@@ -17,8 +17,8 @@ public sealed interface ControllerMessage extends Message {
     /** Answered by {@link Cuts} or {@link Failed}. */
     record FetchCuts(long firstNumber, int maxCount) implements ControllerMessage {}
 
-    /** Answered by {@link Completed} with a cut number, or {@link Failed}. */
-    record FetchFreshCut() implements ControllerMessage {}
+    /** Answered by {@link Completed} with a cut that is fresh as of the first attempt with {@code requestId}. */
+    record FetchFreshCut(UUID requestId) implements ControllerMessage {}
 
     /** Answered by {@link ClusterStatus}. */
     record FetchStatus() implements ControllerMessage {}
