@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -14,9 +15,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Claims a data directory: only one process may use it, and only the node and the formats that wrote it. */
 final class DataDirectory implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
     private static final Pattern IDENTITY = Pattern.compile("(.*?)(?:, ([1-9][0-9]?) shard lanes)?", Pattern.DOTALL);
 
@@ -29,7 +33,14 @@ final class DataDirectory implements Closeable {
         Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(ownerOnly));
         // A directory that the operator has created, such as a mount point, is usually open to everyone.
         if (Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_EXECUTE)) {
-            Files.setPosixFilePermissions(directory, ownerOnly);
+            try {
+                Files.setPosixFilePermissions(directory, ownerOnly);
+            } catch (FileSystemException e) {
+                // Only the owner may change them, and a container's volume often belongs to root.
+                LOG.warn(
+                        "Other users can enter the data directory, and its permissions cannot be changed: {}",
+                        e.getMessage());
+            }
         }
         identityFile = FileChannel.open(
                 directory.resolve("identity"),

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The operator's override of the restart rule, for when a majority of replicas is gone for good. */
+/** The operator's override of the restart rule, for when a majority of replicas is permanently lost. */
 public final class DataLossOption {
     public static final String NAME = "unsafe-accept-data-loss";
 

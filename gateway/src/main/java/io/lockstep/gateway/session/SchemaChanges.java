@@ -110,8 +110,7 @@ public final class SchemaChanges {
         }
         boolean isReversible = CatalogUndo.isReversible(steps.get(publishedCount).before, getLocalCatalog());
         if (followsRowChanges && (!isReversible || changesUsedTable())) {
-            // The checks see the transaction's own rows, so only a concurrent write can violate a constraint
-            // afterwards.
+            // The checks see the transaction's own rows, so only a concurrent write can fail them later.
             return Futures.forEach(listValidations(), Validation::checkRows)
                     .thenCompose(_ -> commitRows.get())
                     .thenRun(compensations::clear)

@@ -40,8 +40,7 @@ final class AdminCommands {
         List<SchemaPublisher.Validation> validations =
                 Lists.transform(ddl.rowChecks(), check -> () -> checkRows(session, check));
         Transaction transaction = session.transaction();
-        // Rows must survive the failure of a later statement, so their removal waits for the commit even outside a
-        // block.
+        // Rows must survive a later statement's failure, so even outside a block their removal waits for the commit.
         if (transaction.isInBlock()
                 || transaction.hasUnpublishedSchema()
                 || (transaction.mayContinue()
