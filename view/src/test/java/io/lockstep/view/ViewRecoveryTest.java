@@ -212,6 +212,23 @@ class ViewRecoveryTest {
     }
 
     @Test
+    void auditReplacesCorruptRootFile() throws IOException {
+        var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
+        views.simulation.runFor(Duration.ofSeconds(3));
+        var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
+        Supplier<Boolean> verifyStorage = () -> views.call(
+                GATEWAY_NODE_ID,
+                (_, onResult) -> audit.verifyStorage(REPLICA, 0, onResult, ViewRecoveryTest::throwError));
+
+        views.simulation.node(0).disk().corruptRandomByte(DIRECTORY + "/root");
+
+        assertThat(verifyStorage.get()).isFalse();
+        views.writeFor(Duration.ofSeconds(3));
+        assertThat(verifyStorage.get()).isTrue();
+        assertServesLatestCutAlone(views);
+    }
+
+    @Test
     void deletesStateOfReplicaThatMoved() {
         var views = new SimulatedViews(1, SMALL_MEMORY_BYTES);
         views.writeFor(Duration.ofSeconds(3));

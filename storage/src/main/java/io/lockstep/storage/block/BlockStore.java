@@ -74,6 +74,11 @@ public final class BlockStore {
         }
     }
 
+    /** Returns whether the root file, which only {@link #recover} needs, is missing or corrupt although blocks are committed. */
+    public boolean isRootDamaged() throws IOException {
+        return committed.getRootIds().length > 0 && RecordFiles.read(disk, directory, ROOT_NAME, Root.class) == null;
+    }
+
     /** Returns an intact block if the operating system's page cache has it, and otherwise null. Does not block. */
     public byte @Nullable [] findCachedBlock(long id) {
         return committed.findCachedBlock(id);

@@ -11,6 +11,7 @@ import io.lockstep.view.table.PartitionKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,6 +80,18 @@ public final class ReplicaStore implements BlockSource {
             }
         }
         return loaded;
+    }
+
+    /** Returns those of {@code cachedBlocks} whose stored copy differs. Fails if the root file is damaged. */
+    public List<DiskBlock> findDifferingBlocks(List<LoadedBlock> cachedBlocks, boolean checksRoot) throws IOException {
+        if (checksRoot && blocks.isRootDamaged()) {
+            throw new IOException("the root file of " + directory + " is missing or corrupt");
+        }
+        return cachedBlocks.stream()
+                .filter(block ->
+                        !Arrays.equals(block.bytes(), readBlock(block.source().diskId())))
+                .map(LoadedBlock::source)
+                .toList();
     }
 
     /** Returns the stored checkpoint or else {@code empty}, and deletes the blocks of an interrupted one. */

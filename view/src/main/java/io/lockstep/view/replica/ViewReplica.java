@@ -28,7 +28,6 @@ import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -186,17 +185,17 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 new ViewMessage.StorageVerified(differing.stream().noneMatch(DiskBlock::isCurrent), nextPosition));
         context.loop()
                 .runBlocking(
-                        () -> cachedBlocks.stream()
-                                .filter(block -> !Arrays.equals(
-                                        block.bytes(),
-                                        store.readBlock(block.source().diskId())))
-                                .map(LoadedBlock::source)
-                                .toList(),
+                        () -> store.findDifferingBlocks(cachedBlocks, nextPosition == 0),
                         differing -> running.getTasks().runWithTables(() -> respond.accept(differing)),
-                        cause -> {
-                            onCorruption(cause);
-                            responder.accept(new ViewMessage.StorageVerified(false, 0));
-                        });
+                        cause -> responder.accept(handleVerificationFailure(running, cause)));
+    }
+
+    private Message handleVerificationFailure(ReplicaWriter verified, Exception cause) {
+        if (!verified.equals(findWriter())) {
+            return new ViewMessage.Declined(ViewMessage.Reason.UNAVAILABLE); // Its files were deleted meanwhile.
+        }
+        onCorruption(cause);
+        return new ViewMessage.StorageVerified(false, 0);
     }
 
     /** Stops serving at once, and replaces the state with a sibling's. */
