@@ -70,3 +70,7 @@ CREATE SEQUENCE large_values START 3000000000;
 CREATE TABLE widened (id int PRIMARY KEY, number int DEFAULT nextval('large_values'), label varchar(2) DEFAULT 'abcd');
 ALTER TABLE widened ALTER number TYPE bigint, ALTER label TYPE text;
 INSERT INTO widened VALUES (1) RETURNING *;
+CREATE TABLE exhausted (id int GENERATED ALWAYS AS IDENTITY (START 2147483647) PRIMARY KEY);
+INSERT INTO exhausted DEFAULT VALUES;
+ALTER TABLE exhausted ALTER id TYPE bigint;
+INSERT INTO exhausted DEFAULT VALUES RETURNING id;

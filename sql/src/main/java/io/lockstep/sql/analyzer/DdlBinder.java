@@ -196,7 +196,7 @@ final class DdlBinder {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "a sequence or identity must be smallint, integer or bigint, not " + type);
         }
-        long typeMaximum = Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.length());
+        long typeMaximum = Sequence.getTypeMaximum(type);
         boolean isAscending = options.increment() > 0;
         long minValue = Objects.requireNonNullElse(options.minValue(), isAscending ? 1 : ~typeMaximum);
         long maxValue = Objects.requireNonNullElse(options.maxValue(), isAscending ? typeMaximum : -1);

@@ -3,6 +3,7 @@ package io.lockstep.sql.catalog;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -97,6 +98,13 @@ final class CatalogEditor {
         if (current.revision() != table.revision()) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE, "table \"" + current.name() + "\" was altered concurrently");
+        }
+        for (Sequence sequence : getAll(Sequence.class)) {
+            if (sequence.ownerTableId() == table.id()) {
+                // Unlike in PostgreSQL this includes serial columns, because there is no ALTER SEQUENCE ... AS.
+                SqlType columnType = table.columns().get(sequence.ownerColumn()).type();
+                put(columnType.length() > sequence.type().length() ? sequence.withType(columnType) : sequence);
+            }
         }
         putTable(table.id(), current.storageId(), table, newSequences);
         objects.values().removeIf(object -> switch (object) {

@@ -42,6 +42,18 @@ public record Sequence(
         return value - distance.remainder(BigInteger.valueOf(increment)).longValue();
     }
 
+    /** Returns the largest value of the integer type {@code type}. Its complement is the smallest. */
+    public static long getTypeMaximum(SqlType type) {
+        return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.length());
+    }
+
+    /** Changes the type, and the bounds that were those of the old type. */
+    Sequence withType(SqlType newType) {
+        long newMinValue = minValue == ~getTypeMaximum(type) ? ~getTypeMaximum(newType) : minValue;
+        long newMaxValue = maxValue == getTypeMaximum(type) ? getTypeMaximum(newType) : maxValue;
+        return new Sequence(id, name, newType, start, increment, newMinValue, newMaxValue, ownerTableId, ownerColumn);
+    }
+
     Sequence withIdentity(int newId, String newName, int newOwnerTableId) {
         return new Sequence(newId, newName, type, start, increment, minValue, maxValue, newOwnerTableId, ownerColumn);
     }
