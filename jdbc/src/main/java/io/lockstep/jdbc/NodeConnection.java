@@ -19,6 +19,9 @@ final class NodeConnection {
     private SessionToken seenToken = SessionToken.EMPTY;
     private @Nullable String reportedText = "";
 
+    /** The session's token after the application last set it, or null until that has been collected. */
+    private @Nullable SessionToken applicationToken = SessionToken.EMPTY;
+
     NodeConnection(HostAndPort address, BaseConnection connection, AtomicReference<SessionToken> driverToken) {
         this.address = address;
         this.connection = connection;
@@ -40,11 +43,21 @@ final class NodeConnection {
     void sendMissingToken() throws SQLException {
         SessionToken token = findMissingToken();
         if (token != null) {
-            try (Statement statement = connection.createStatement()) {
-                statement.execute("SET lockstep.token = '" + token.encode() + "'");
-            }
+            setParameter("lockstep.token", token.encode());
             markSent(token);
         }
+    }
+
+    /** {@code value} must need no escaping. */
+    void setParameter(String name, String value) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET " + name + " = '" + value + "'");
+        }
+    }
+
+    /** Keeps the token that the last statement has set out of the driver's. A forged one would stall every connection. */
+    void markTokenSetByApplication() {
+        applicationToken = null;
     }
 
     void markSent(SessionToken token) {
@@ -64,7 +77,10 @@ final class NodeConnection {
             SessionToken reported = SessionToken.decode(text);
             reportedText = text;
             seenToken = seenToken.merge(reported);
-            driverToken.updateAndGet(token -> token.mergeReported(reported, seenToken));
+            applicationToken = Objects.requireNonNullElse(applicationToken, reported);
+            SessionToken observed = reported.subtract(applicationToken);
+            SessionToken covered = observed.equals(reported) ? seenToken : SessionToken.EMPTY;
+            driverToken.updateAndGet(token -> token.mergeReported(observed, covered));
         }
     }
 }

@@ -26,6 +26,8 @@ import org.postgresql.core.BaseConnection;
 final class NodeConnections {
     private static final Pattern UNAVAILABLE_STATES = Pattern.compile("08...|57P0.|53300");
 
+    final SequenceRelay sequences = new SequenceRelay();
+
     private final Topology topology;
     private final Properties properties;
     private final AtomicReference<SessionToken> token;
@@ -114,6 +116,7 @@ final class NodeConnections {
         }
         topology.markFailed(broken.address);
         connections.remove(broken.address, broken);
+        sequences.forgetSession(broken);
         if (broken.equals(defaultConnection)) {
             defaultConnection = connectToAny();
         }

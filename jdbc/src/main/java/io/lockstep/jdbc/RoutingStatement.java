@@ -22,6 +22,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
             "(^|;|\\*/|--.*\\R)\\s*(set\\s+(?!\\s|local\\b|transaction\\b)|reset\\b|discard\\b|prepare\\b|declare\\b)|set_config|advisory_lock",
             Pattern.CASE_INSENSITIVE);
 
+    private static final Pattern SETS_TOKEN =
+            Pattern.compile("lockstep\"?\\.\"?(token|session)|set_config\\s*\\(\\s*\\?", Pattern.CASE_INSENSITIVE);
+
     private static final Set<String> RESULT_METHODS = Set.of(
             "getResultSet",
             "getUpdateCount",
@@ -192,11 +195,15 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private Object executeAndCollectToken(NodeConnection node, Invocation call, String sql, boolean hasRoute)
             throws SQLException {
         try {
-            SessionToken token = node.findMissingToken();
-            if (token != null && isSingleExecution(call) && recording.acceptsTokenPrefix()) {
-                return executeWithToken(node, call, token);
+            SessionToken prefixToken =
+                    isSingleExecution(call) && recording.acceptsTokenPrefix() ? node.findMissingToken() : null;
+            if (prefixToken == null) {
+                node.sendMissingToken();
             }
-            node.sendMissingToken();
+            connections.sequences.sendValues(node, sql);
+            if (prefixToken != null) {
+                return executeWithToken(node, call, prefixToken);
+            }
             switchTo(node.equals(baseNode) ? base : recording.createOn(node.connection));
             return call.applyTo(current);
         } finally {
@@ -205,6 +212,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 detectSessionState(sql);
             }
             node.collectToken();
+            connections.sequences.collectValues(node);
         }
     }
 
@@ -251,6 +259,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private void detectSessionState(String sql) {
         if (CHANGES_SESSION.matcher(sql).find()) {
             connections.markSessionState();
+            if (SETS_TOKEN.matcher(sql).find()) {
+                connections.getPrimary().markTokenSetByApplication();
+            }
         }
     }
 

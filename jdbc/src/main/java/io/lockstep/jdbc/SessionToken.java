@@ -77,6 +77,16 @@ record SessionToken(long clusterId, long cut, Map<Long, Long> positions) {
                 .merge(reported);
     }
 
+    /** Returns the parts of this token that exceed {@code other}. */
+    SessionToken subtract(SessionToken other) {
+        return other.equals(EMPTY)
+                ? this
+                : new SessionToken(
+                        clusterId,
+                        cut > other.cut ? cut : 0,
+                        Map.copyOf(Maps.filterEntries(positions, position -> !other.coversPosition(position))));
+    }
+
     private boolean coversPosition(Map.Entry<Long, Long> position) {
         return positions.getOrDefault(position.getKey(), 0L) >= position.getValue();
     }

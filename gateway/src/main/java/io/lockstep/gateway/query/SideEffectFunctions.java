@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.math.LongMath;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.SequenceCache;
+import io.lockstep.gateway.session.SequenceValues;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.AuditRecord;
@@ -13,7 +14,6 @@ import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.type.Jsonb;
 import java.util.Arrays;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -125,10 +125,10 @@ final class SideEffectFunctions {
     }
 
     private static CompletableFuture<Long> getCurrentValue(Session session, Object[] arguments) {
-        SequencedMap<Integer, Long> values = session.sequenceValues();
+        SequenceValues values = session.sequenceValues();
         Long value = arguments.length > 0
-                ? values.get(getSequence(session, arguments).id())
-                : values.isEmpty() ? null : values.lastEntry().getValue();
+                ? values.findValue(getSequence(session, arguments).id())
+                : values.findLatestValue();
         if (value == null) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -149,7 +149,7 @@ final class SideEffectFunctions {
     }
 
     private static long recordValue(Session session, Sequence sequence, long value) {
-        session.sequenceValues().putLast(sequence.id(), value);
+        session.sequenceValues().putValue(sequence.id(), value);
         return value;
     }
 }

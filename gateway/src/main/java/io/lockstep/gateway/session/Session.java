@@ -21,9 +21,7 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import java.time.ZoneOffset;
-import java.util.LinkedHashMap;
 import java.util.Locale;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -50,7 +48,7 @@ public final class Session {
     private final SessionParameters parameters;
     private final Transaction transaction;
     private @Nullable AdvisoryLocks advisoryLocks;
-    private final SequencedMap<Integer, Long> sequenceValues = new LinkedHashMap<>();
+    private final SequenceValues sequenceValues = new SequenceValues();
     private @Nullable Privilege privilege;
     private long privilegeCatalogVersion = -1;
     private long progress;
@@ -118,8 +116,7 @@ public final class Session {
         return advisoryLocks == null ? Futures.DONE : advisoryLocks.releaseTransactionLocks();
     }
 
-    /** Returns {@code currval} by sequence id, the most recently used last. */
-    public SequencedMap<Integer, Long> sequenceValues() {
+    public SequenceValues sequenceValues() {
         return sequenceValues;
     }
 

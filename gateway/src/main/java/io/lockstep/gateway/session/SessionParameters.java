@@ -59,6 +59,8 @@ public final class SessionParameters {
         switch (Ascii.toLowerCase(name)) {
             case TokenReporter.PARAMETER_NAME -> session.token().merge(Objects.requireNonNullElse(value, ""), false);
             case "lockstep.session" -> session.token().merge(Objects.requireNonNullElse(value, ""), true);
+            case SequenceValues.PARAMETER_NAME ->
+                session.sequenceValues().replaceAll(Objects.requireNonNullElse(value, ""));
             case "transaction_isolation" ->
                 session.transaction()
                         .isolation()
@@ -130,6 +132,7 @@ public final class SessionParameters {
                         ? ""
                         : formatPositions(session.lane().cluster().findCut(token.lastReadCut()));
             case "lockstep.commit_position" -> token.formatCommitPosition();
+            case SequenceValues.PARAMETER_NAME -> session.sequenceValues().encode();
             case "transaction_isolation" ->
                 formatIsolation(session.transaction().isolation().getLevel());
             case "transaction_read_only" ->
@@ -156,6 +159,7 @@ public final class SessionParameters {
             }
             reported = current;
         }
+        session.sequenceValues().reportChange(out);
         session.token().reportChange(out);
     }
 

@@ -3,6 +3,7 @@ package io.lockstep.testing.jdbc;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.gateway.token.Token;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -76,6 +77,44 @@ class RoutingDriverIT {
                 writer.setAutoCommit(true);
                 assertThat(queryLong(reader, READ, 1L)).isEqualTo(count);
             }
+        }
+    }
+
+    @Test
+    void sequenceValuesFollowTheConnectionAcrossNodes() throws SQLException {
+        String insertTicket = "INSERT INTO tickets VALUES (?) RETURNING id";
+        String insertReply = "INSERT INTO replies VALUES (?) RETURNING id";
+        cluster.execute(
+                "CREATE TABLE tickets (owner bigint PRIMARY KEY, id serial)",
+                "CREATE TABLE replies (owner bigint PRIMARY KEY, id int GENERATED ALWAYS AS IDENTITY (START 1000))");
+        try (Connection connection = connect("")) {
+            for (long owner = 1; owner <= 30; owner++) {
+                long ticketId = queryLong(connection, insertTicket, owner);
+                long replyId = queryLong(connection, insertReply, -owner);
+
+                assertThat(queryLong(connection, "SELECT currval(?::regclass)", "tickets_id_seq"))
+                        .isEqualTo(ticketId);
+                assertThat(queryLong(connection, "SELECT lastval() - ?", replyId))
+                        .isZero();
+            }
+        }
+    }
+
+    @Test
+    void forgedTokenOfOneConnectionDoesNotReachTheOthers() throws SQLException {
+        try (Connection first = connect("");
+                Connection second = connect("")) {
+            var forged = new Token();
+            forged.addCut(1L << 40);
+            forged.addPosition(0, 1L << 40);
+            String cookie = forged.encode(queryLong(first, "SELECT cluster_id FROM lockstep.catalog LIMIT ?", 1));
+
+            queryLong(first, "SELECT length(set_config('lockstep.session', ?, false))", cookie);
+            addPayment(second, 900);
+            queryLong(first, "SELECT length(set_config('lockstep.session', ?, false))", "");
+            addPayment(first, 900);
+
+            assertThat(queryLong(second, READ, 900L)).isEqualTo(2);
         }
     }
 
