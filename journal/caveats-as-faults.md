@@ -21,6 +21,12 @@ statements over 41 views of 18 column types showed no wrong row, and two needles
 
 A group shows the `min` of its padded keys. Only an index on such a column is refused.
 
+## Stored expressions
+
+The first version of the new regular expression rules applied them when a pattern was evaluated. That also hit stored constraints and views:
+a 0.2.0 backup with `CHECK (w ~* '^[a-zäöü]+$')` no longer restored. A function now has a revision in its stored signature, and old expressions
+keep the first. Small corrections such as that of `quote_ident` have none, since a rebuild migrates their views.
+
 ## DDL in a query string
 
 PostgreSQL rolls back `TRUNCATE t; INSERT INTO t ...` when the insert fails. Lockstep had committed the `TRUNCATE` and sent a warning.

@@ -39,7 +39,9 @@ SELECT array_agg(b) = array_agg(b ORDER BY b) FROM (SELECT random() AS a, random
 -- Regular expressions
 SELECT 'É' ~* 'é', 'Aé' ~* 'aé+', 'É' ~ '(?i)é', E'\013' ~ '\s', E'\013' ~ '[\S]', 'a' ~ '\u0061', 'ab' ~ '\x61b', 'a1' ~ '^.*?\d+$';
 SELECT substring('a*?b' FROM '[*?]+'), substring('a]b' FROM '[]a]+'), substring('<a><b>' FROM '<.*?>'), substring('a++' FROM 'a\+?\+*');
+SELECT letter, letter ~* '[a-cé]', letter ~* '[^a-cé]', letter ~* '[-b]', letter ~* '[]b]', letter ~ '(?is)[[:upper:]]' FROM unnest('{B,d,é,É,-,]}'::text[]) letter;
 SELECT 'a' ~ '\pL';
+SELECT to_char(timestamp '2030-01-02', '"a\"b" YYYY\"MM\DD');
 
 -- Functions
 SELECT (interval '1 day', 1) < (interval '24 hours', 2), (interval '24 hours', 2) < (interval '1 day', 1);

@@ -16,10 +16,11 @@ final class DateTimeTemplates {
     /** The unsupported patterns are listed too, so that they are refused instead of copied to the output. */
     private static final String PATTERNS =
             "HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\\.M\\.|Y,YYY|Y{1,4}|IDDD|IY{1,3}|IW|ID|I"
-                    + "|BC|AD|B\\.C\\.|A\\.D\\.|MONTH|MON|MM|DAY|DY|D{1,3}|WW?|CC|J|Q|RM|TZ[HM]?|OF|FX|FM|TM";
+                    + "|BC|AD|B\\.C\\.|A\\.D\\.|MONTH|MON|MM|DAY|DY|D{1,3}|WW?|CC|J|Q|RM|TZ[HM]?|OF|FX|TM";
 
-    private static final Pattern TOKEN = Pattern.compile("\"([^\"]*)\"?|(FM|fm)?(Month|Mon|Day|Dy|" + PATTERNS + "|"
-            + PATTERNS.toLowerCase(Locale.ROOT) + ")(TH|th|SP)?");
+    private static final Pattern TOKEN =
+            Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\"?|\\\\\")|(FM|fm)?(Month|Mon|Day|Dy|" + PATTERNS + "|"
+                    + PATTERNS.toLowerCase(Locale.ROOT) + ")(TH|th|SP)?");
 
     private DateTimeTemplates() {}
 
@@ -37,13 +38,10 @@ final class DateTimeTemplates {
         if (DateTimes.isInfinite(timestamp) || template.isEmpty()) {
             return null;
         }
-        if (template.contains("\\")) {
-            throw SqlException.unsupported("a backslash in a to_char template");
-        }
         LocalDateTime time = DateTimes.toLocalDateTime(timestamp);
         return TOKEN.matcher(template)
                 .replaceAll(token -> token.group(1) != null
-                        ? Matcher.quoteReplacement(token.group(1))
+                        ? Matcher.quoteReplacement(token.group(1).replaceAll("\\\\(.)|\"", "$1"))
                         : formatField(
                                 time, token.group(3) + Strings.nullToEmpty(token.group(4)), token.group(2) == null));
     }

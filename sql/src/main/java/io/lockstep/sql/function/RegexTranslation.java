@@ -2,16 +2,19 @@ package io.lockstep.sql.function;
 
 import com.google.common.base.Ascii;
 import io.lockstep.sql.SqlException;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Rewrites a regular expression from PostgreSQL's syntax and collation C to RE2's, and refuses what RE2 cannot express. */
 final class RegexTranslation {
     private static final String ESCAPE = "\\\\(?:x\\p{XDigit}+|u\\p{XDigit}{4}|U\\p{XDigit}{8}|.)";
-    private static final Pattern BRACKET_TOKEN = Pattern.compile(ESCAPE + "|.", Pattern.DOTALL);
+    private static final Pattern ATOM = Pattern.compile(ESCAPE + "|.", Pattern.DOTALL);
     private static final Pattern TOKEN = Pattern.compile(
             "(?<bracket>\\[\\^?+]?+(?:\\[:[^]]*:]|\\\\.|[^]\\\\])*+])|(?<quantifier>(?:[*+?]|\\{\\d+,\\d*})\\??)"
-                    + "|\\{\\d+}\\??|\\(\\?(?:<?[=!]|:|[a-z]+\\))|" + BRACKET_TOKEN.pattern(),
+                    + "|\\{\\d+}\\??|\\(\\?(?:<?[=!]|:|[a-z]+\\))|" + ATOM.pattern(),
             Pattern.DOTALL);
 
     private final StringBuilder output = new StringBuilder();
@@ -23,10 +26,7 @@ final class RegexTranslation {
         this.ignoresCase = ignoresCase;
         for (Matcher token = TOKEN.matcher(regex); token.find(); ) {
             if (token.group("bracket") != null) {
-                BRACKET_TOKEN
-                        .matcher(token.group())
-                        .results()
-                        .forEach(member -> output.append(translateAtom(member.group(), true)));
+                output.append(translateBracket(token.group()));
             } else if (token.group("quantifier") != null || token.group().equals("|")) {
                 boolean isReluctant =
                         token.group().length() > 1 && token.group().endsWith("?");
@@ -37,9 +37,18 @@ final class RegexTranslation {
                 output.append(
                         token.group().startsWith("(?")
                                 ? translateGroupPrefix(token.group())
-                                : translateAtom(token.group(), false));
+                                : translateAtom(token.group()));
             }
         }
+    }
+
+    /** Translates only the escapes that the first revision of the functions does. */
+    static String translateBoundaryEscapes(String regex) {
+        return mapAtoms(regex, atom -> atom.matches("\\\\[bByYZ]") ? translateEscape(atom, false) : atom);
+    }
+
+    private static String mapAtoms(String text, UnaryOperator<String> mapper) {
+        return ATOM.matcher(text).replaceAll(atom -> Matcher.quoteReplacement(mapper.apply(atom.group())));
     }
 
     String getOutput() {
@@ -55,29 +64,38 @@ final class RegexTranslation {
     }
 
     private String translateGroupPrefix(String prefix) {
-        if (!prefix.equals("(?:") && !prefix.equals("(?i)")) {
+        if (!prefix.matches("\\(\\?(:|[is]+\\))")) {
             throw SqlException.unsupported("the lookaround or option " + prefix + " in a regular expression");
         }
-        ignoresCase |= prefix.equals("(?i)");
+        ignoresCase |= prefix.contains("i");
         return prefix;
     }
 
-    private String translateAtom(String atom, boolean isInBracket) {
+    /** In collation C only ASCII letters have a case, whereas RE2 folds all letters. */
+    private String translateAtom(String atom) {
         if (atom.startsWith("\\") && atom.length() > 1) {
-            return translateEscape(atom, isInBracket);
+            return translateEscape(atom, false);
         }
-        int codePoint = atom.codePointAt(0);
-        if (!ignoresCase
-                || codePoint <= Ascii.MAX
-                || Character.toLowerCase(codePoint) == Character.toUpperCase(codePoint)) {
-            return atom;
+        return ignoresCase && atom.charAt(0) > Ascii.MAX ? "(?-i:" + atom + ")" : atom;
+    }
+
+    private String translateBracket(String bracket) {
+        String opening = bracket.startsWith("[^") ? "[^" : "[";
+        String members = mapAtoms(
+                        bracket.substring(opening.length(), bracket.length() - 1),
+                        atom -> atom.startsWith("\\") ? translateEscape(atom, true) : atom)
+                .replaceFirst("^]", "\\\\]");
+        if (!ignoresCase) {
+            return opening + members + "]";
         }
-        // In collation C only ASCII letters have a case.
-        if (isInBracket) {
-            throw SqlException.unsupported(
-                    "the non-ASCII letter " + atom + " in a case-insensitive bracket expression");
-        }
-        return "(?-i:" + atom + ")";
+        var exactMembers = RegularExpression.compilePattern("[" + members + "]", false, false);
+        // Each letter is written as a range, so that a hyphen after it stays a literal.
+        String otherCases = IntStream.rangeClosed('A', 'z')
+                .filter(letter ->
+                        Character.isLetter(letter) && exactMembers.matches(Character.toString(letter ^ ('a' - 'A'))))
+                .mapToObj("%1$c-%1$c"::formatted)
+                .collect(Collectors.joining());
+        return "(?-i:" + opening + otherCases + members + "])";
     }
 
     private static String translateEscape(String escape, boolean isInBracket) {

@@ -7,6 +7,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.stream.Stream;
 
 /** A regular expression in PostgreSQL's syntax, compiled by RE2, whose matching takes linear time. */
 final class RegularExpression {
@@ -16,27 +17,38 @@ final class RegularExpression {
     private static final LoadingCache<Source, RegularExpression> CACHE =
             Caffeine.newBuilder().maximumSize(128).executor(Runnable::run).build(RegularExpression::new);
 
-    private record Source(String text, boolean ignoresCase) {}
+    private record Source(String text, boolean ignoresCase, boolean isFirstRevision) {}
 
     private final Pattern pattern;
     private final boolean hasMixedGreediness;
 
     private RegularExpression(Source source) {
         checkSize(source.text());
-        RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase());
-        hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
+        if (source.isFirstRevision()) {
+            hasMixedGreediness = false;
+            boolean isReluctant = Stream.of("*?", "+?", "??", "}?").anyMatch(source.text()::contains);
+            pattern = compilePattern(
+                    RegexTranslation.translateBoundaryEscapes(source.text()), isReluctant, source.ignoresCase());
+        } else {
+            RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase());
+            hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
+            pattern = compilePattern(translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase());
+        }
+    }
+
+    static Pattern compilePattern(String re2Text, boolean isReluctant, boolean ignoresCase) {
         int flags = Pattern.DOTALL
-                | (translation.hasReluctantPart() ? 0 : Pattern.LONGEST_MATCH)
-                | (source.ignoresCase() ? Pattern.CASE_INSENSITIVE : 0);
+                | (isReluctant ? 0 : Pattern.LONGEST_MATCH)
+                | (ignoresCase ? Pattern.CASE_INSENSITIVE : 0);
         try {
-            pattern = Pattern.compile(translation.getOutput(), flags);
+            return Pattern.compile(re2Text, flags);
         } catch (PatternSyntaxException e) {
             throw createSyntaxError(e.getDescription());
         }
     }
 
-    static RegularExpression compile(String text, boolean ignoresCase) {
-        return CACHE.get(new Source(text, ignoresCase));
+    static RegularExpression compile(String text, boolean ignoresCase, boolean isFirstRevision) {
+        return CACHE.get(new Source(text, ignoresCase, isFirstRevision));
     }
 
     static SqlException createSyntaxError(String problem) {

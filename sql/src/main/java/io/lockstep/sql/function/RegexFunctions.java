@@ -1,0 +1,115 @@
+package io.lockstep.sql.function;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import com.google.re2j.Matcher;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.type.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The operators and functions of regular expressions. */
+final class RegexFunctions {
+    private final boolean isFirstRevision;
+
+    private RegexFunctions(boolean isFirstRevision) {
+        this.isFirstRevision = isFirstRevision;
+    }
+
+    /** The constraints and views of 0.1.0 and 0.2.0 keep the first revision, which accepts patterns that the second refuses. */
+    static void define(FunctionDefinitions functions) {
+        new RegexFunctions(true).defineRevision(functions);
+        new RegexFunctions(false).defineRevision(functions.withRevision(2));
+    }
+
+    private void defineRevision(FunctionDefinitions functions) {
+        PatternFunctions.defineMatchOperator(
+                functions,
+                "~",
+                (text, regex) ->
+                        RegularExpression.compile(regex, false, isFirstRevision).occursIn(text));
+        PatternFunctions.defineMatchOperator(
+                functions,
+                "~*",
+                (text, regex) ->
+                        RegularExpression.compile(regex, true, isFirstRevision).occursIn(text));
+        functions.addBinary("substring(text, text): text", (String text, String regex) -> {
+            List<String> groups = findGroups(text, regex, "");
+            return groups == null ? null : groups.getFirst();
+        });
+        functions.addImmutable("substring(text, text, text): text", _ -> {
+            throw SqlException.unsupported("substring with a SIMILAR pattern");
+        });
+        functions.addBinary(
+                "regexp_match(text, text): text[]", (String text, String regex) -> findGroups(text, regex, ""));
+        functions.addImmutable(
+                "regexp_match(text, text, text): text[]",
+                values -> findGroups((String) values[0], (String) values[1], (String) values[2]));
+        functions.addImmutable(
+                "regexp_replace(text, text, text): text",
+                values -> replaceMatches((String) values[0], (String) values[1], (String) values[2], ""));
+        functions.addImmutable(
+                "regexp_replace(text, text, text, text): text",
+                values ->
+                        replaceMatches((String) values[0], (String) values[1], (String) values[2], (String) values[3]));
+        functions.addBinary("regexp_split_to_array regexp_split_to_table(text, text): text[]", this::splitAtMatches);
+    }
+
+    private Matcher createMatcher(String text, String regex, String flags) {
+        if (!CharMatcher.anyOf("ic").matchesAllOf(flags)) {
+            throw SqlException.unsupported("regular expression option \"" + flags + "\"");
+        }
+        return RegularExpression.compile(regex, flags.endsWith("i"), isFirstRevision)
+                .createMatcher(text);
+    }
+
+    private @Nullable List<String> findGroups(String text, String regex, String flags) {
+        Matcher matcher = createMatcher(text, regex, flags);
+        return matcher.find()
+                ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                        .mapToObj(matcher::group)
+                        .toList()
+                : null;
+    }
+
+    private String replaceMatches(String text, String regex, String replacement, String flags) {
+        Matcher matcher = createMatcher(text, regex, flags.replace("g", ""));
+        StringBuilder output = new StringBuilder();
+        int copiedIndex = 0;
+        for (boolean isFirst = true; (isFirst || flags.contains("g")) && matcher.find(); isFirst = false) {
+            appendReplacement(output.append(text, copiedIndex, matcher.start()), replacement, matcher);
+            copiedIndex = matcher.end();
+        }
+        return output.append(text, copiedIndex, text.length()).toString();
+    }
+
+    private static void appendReplacement(StringBuilder output, String replacement, Matcher matcher) {
+        for (int i = 0; i < replacement.length(); i++) {
+            char escaped =
+                    replacement.charAt(i) == '\\' && i + 1 < replacement.length() ? replacement.charAt(i + 1) : ' ';
+            int group = "&123456789".indexOf(escaped);
+            if (group < 0) {
+                output.append(replacement.charAt(i));
+            } else if (group <= matcher.groupCount()) {
+                output.append(Strings.nullToEmpty(matcher.group(group)));
+            }
+            i += group >= 0 || escaped == '\\' ? 1 : 0;
+            Values.checkLength(output.length());
+        }
+    }
+
+    private List<String> splitAtMatches(String text, String regex) {
+        List<String> parts = new ArrayList<>();
+        int partStart = 0;
+        for (Matcher matcher = createMatcher(text, regex, ""); matcher.find(); ) {
+            if (matcher.end() > partStart && matcher.start() < text.length()) {
+                parts.add(text.substring(partStart, matcher.start()));
+                partStart = matcher.end();
+            }
+        }
+        parts.add(text.substring(partStart));
+        return parts;
+    }
+}
