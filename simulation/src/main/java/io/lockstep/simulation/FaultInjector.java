@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
     private static final int MAX_PAUSE_MILLIS = 3000;
+    private static final String VIEW_DIRECTORY = "views";
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -102,7 +104,7 @@ public final class FaultInjector {
             case EMPTY_DISK -> loseStorage(node, () -> node.restoreStorage(StorageImage.EMPTY));
             case CORRUPT_LOG -> loseStorage(node, () -> node.disk().corruptRandomByte("wal"));
             case CORRUPT_FILE -> loseStorage(node, () -> node.disk().corruptRandomByte(""));
-            case LOST_STATE_STORE -> loseStorage(node, () -> deleteRandomStores(node.stateStores()));
+            case LOST_STATE_STORE -> loseStorage(node, () -> deleteRandomStores(node));
             case CORRUPT_OPEN_STATE_STORE -> {
                 if (tryMarkLost(node)) {
                     node.corruptOpenStateStore();
@@ -159,8 +161,22 @@ public final class FaultInjector {
         return true;
     }
 
-    private void deleteRandomStores(StateStoreFactory stores) {
+    /** Deletes state stores, and of each view replica nothing, everything, its blocks, its log or random files. */
+    public void deleteRandomStores(SimulatedNode node) {
+        StateStoreFactory stores = node.stateStores();
         stores.listNames().stream().filter(_ -> random.nextBoolean()).forEach(stores::delete);
+        for (String replica : node.disk().list(VIEW_DIRECTORY)) {
+            String directory = VIEW_DIRECTORY + "/" + replica;
+            Predicate<String> isDeleted = simulation.drawElement(List.<Predicate<String>>of(
+                    _ -> false,
+                    _ -> true,
+                    name -> name.startsWith("blocks-"),
+                    name -> name.startsWith("log-"),
+                    _ -> random.nextBoolean()));
+            node.disk().list(directory).stream()
+                    .filter(isDeleted)
+                    .forEach(name -> node.disk().delete(directory + "/" + name));
+        }
     }
 
     private void stallRandomLoop(SimulatedNode node) {

@@ -40,6 +40,7 @@ final class ClusterScenario {
     Result run() {
         cluster.startNodesAndWait();
         workload.createSchema();
+        cluster.executeWithRetries("CREATE TABLE probes (id bigint PRIMARY KEY, version bigint)");
         List<SessionClient> clients = DoubleStream.of(0, 0.3, 0.5, 0.5, 0.8)
                 .mapToObj(writeProbability -> new SessionClient(workload, writeProbability))
                 .toList();
@@ -50,6 +51,7 @@ final class ClusterScenario {
         workload.stopped = true;
         faults.healAllFaults();
         cluster.startNodesAndWait();
+        checkServiceResumes();
         cluster.waitUntil(
                 SimulatedCluster.RECOVERY_TIMEOUT,
                 () -> clients.stream().allMatch(SessionClient::isFinished)
@@ -137,10 +139,24 @@ final class ClusterScenario {
         checkState(audits.isEmpty(), "P7: the continuous audit has reported a difference from the tables: %s", audits);
     }
 
+    /** A {@code 'latest'} read that succeeds shows that its view has every acknowledged write. */
+    private void checkServiceResumes() {
+        long startNanos = simulation.nowNanos();
+        checkWritesSucceed();
+        for (ShopRelation view : ShopRelation.VIEWS) {
+            cluster.executeWithRetries(new ShopQuery(view, null).toString());
+        }
+        Duration elapsed = Duration.ofNanos(simulation.nowNanos() - startNanos);
+        checkState(
+                elapsed.compareTo(VISIBILITY_TIMEOUT) <= 0,
+                "P1: writes and 'latest' reads resumed only %s after all nodes were up",
+                elapsed);
+    }
+
     private void checkWritesSucceed() {
         for (int key = 0; key < 2 * cluster.shardCount(); key++) {
-            cluster.executeWithRetries(
-                    "INSERT INTO write_log (shard_key, write_id) VALUES (" + key + ", 0) ON CONFLICT DO NOTHING");
+            cluster.executeWithRetries("INSERT INTO probes VALUES (" + key
+                    + ", 1) ON CONFLICT (id) DO UPDATE SET version = probes.version + 1");
         }
     }
 }

@@ -17,13 +17,13 @@ import org.junit.jupiter.api.Test;
 /** A bulk write with references to other shards, on a network where opening a connection takes most of a second. */
 class ColdLinkSimulationTest {
     private static final int SHARD_COUNT = 32;
-    private static final int NODE_COUNT = 48;
+    private static final int CLUSTER_SIZE = 48;
     private static final Duration CONNECT_DELAY = Duration.ofMillis(800);
 
     private final SimulationLogFilter logFilter = SimulationLogFilter.install();
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster =
-            new SimulatedCluster(simulation, NODE_COUNT, new ClusterSettings(SHARD_COUNT, 3, 1, 0, 1, 2, 300));
+            new SimulatedCluster(simulation, CLUSTER_SIZE, new ClusterSettings(SHARD_COUNT, 3, 1, 0, 1, 2, 300));
     private final Map<List<Integer>, Long> connectedNanosByLink = new HashMap<>();
     private boolean dropsKeepalives;
 

@@ -3,6 +3,7 @@ package io.lockstep.testing.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.simulation.FaultInjector;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.simulator.SqlClient.Response;
@@ -12,7 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** Every node starts without view state that it can use, as after an upgrade that changes the format of views. */
+/** Nodes start without view state that they can use, as after an upgrade that changes the format of views. */
 class LostViewsSimulationTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster =
@@ -45,6 +46,33 @@ class LostViewsSimulationTest {
         assertThat(findStoredDataflowId(0)).isGreaterThan(oldDataflowId);
         assertThat(simulation.node(0).stateStores().listNames()).doesNotContain("views-1");
         assertThat(simulation.node(0).disk().list("view-logs")).isEmpty();
+    }
+
+    /** Fails if the files of views move to where the simulator's fault does not find them. */
+    @Test
+    void nodeRecoversViewFilesThatTheFaultInjectorDeletes() throws IOException {
+        cluster.startNodesAndWait();
+        cluster.executeWithRetries("CREATE TABLE items (id bigint PRIMARY KEY)");
+        cluster.executeWithRetries("CREATE MATERIALIZED VIEW ids AS SELECT * FROM items");
+        FaultInjector faults =
+                new FaultInjector(simulation, cluster.nodeIds(), 1, cluster::startNode, cluster::isCaughtUp);
+        SimulatedNode node = simulation.node(1);
+        int deletedReplicaCount = 0;
+        for (int id = 1; id <= 20; id++) {
+            cluster.executeWithRetries("INSERT INTO items VALUES (" + id + ")");
+            simulation.runFor(Duration.ofSeconds(5));
+            node.kill();
+            deletedReplicaCount += ReplicaStore.listPartitions(node.disk()).size();
+            faults.deleteRandomStores(node);
+            deletedReplicaCount -= ReplicaStore.listPartitions(node.disk()).size();
+            cluster.startNodesAndWait();
+
+            assertThat(cluster.executeAndWait(1, "SET lockstep.read_consistency = 'latest'", "SELECT * FROM ids")
+                            .results()
+                            .getLast())
+                    .hasSize(id);
+        }
+        assertThat(deletedReplicaCount).isPositive();
     }
 
     private long findStoredDataflowId(int nodeId) throws IOException {

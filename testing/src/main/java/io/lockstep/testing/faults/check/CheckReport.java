@@ -14,6 +14,8 @@ public record CheckReport(List<String> failedCheckers, String text) {
     public static CheckReport checkHistory(History history) {
         List<Checker> checkers = List.of(
                 new DurabilityChecker(),
+                new VisibilityChecker(),
+                new AvailabilityChecker(),
                 new TokenReadChecker(),
                 new CommittedPrefixChecker(),
                 new MonotonicSessionChecker(),

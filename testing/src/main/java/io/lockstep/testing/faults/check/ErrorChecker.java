@@ -11,7 +11,8 @@ import io.lockstep.testing.faults.history.Write;
 final class ErrorChecker implements Checker {
     static final String UNDEFINED_TABLE = "42P01";
     private static final String FOREIGN_KEY_VIOLATION = "23503";
-    private static final ImmutableSet<String> RETRYABLE_STATES = ImmutableSet.of("40001", "53000", "55P03", "57P03");
+    private static final ImmutableSet<String> RETRYABLE_STATES =
+            ImmutableSet.of("40001", "53000", "55P03", "57P01", "57P03");
 
     @Override
     public void checkHistory(History history, Violations violations) {

@@ -12,6 +12,16 @@ public record AdminStatement(Call call, Kind kind, String viewName, String sql, 
         ALTER_TABLE,
         ALTER_SYSTEM,
         VERIFY_VIEW,
-        LIST_AUDIT_MISMATCHES
+        LIST_AUDIT_MISMATCHES,
+        /** Returns the nodes that are not up. */
+        LIST_UNREADY_NODES,
+        /** The same, after all faults have ended. */
+        AWAIT_RECOVERY
+    }
+
+    public boolean showsAllNodesUp() {
+        return (kind == Kind.LIST_UNREADY_NODES || kind == Kind.AWAIT_RECOVERY)
+                && call.hasSucceeded()
+                && rows.isEmpty();
     }
 }

@@ -16,6 +16,6 @@ public record Call(long sessionId, int hostIndex, long startMicros, long endMicr
 
     /** Returns whether the error is {@code 08007} or a lost connection. */
     public boolean hasUnknownOutcome() {
-        return sqlState.startsWith("08") || sqlState.equals("57P01");
+        return sqlState.startsWith("08");
     }
 }

@@ -1,9 +1,5 @@
 package io.lockstep.testing.faults.workload;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.testing.faults.history.AdminStatement;
 import io.lockstep.testing.faults.history.Call;
 import io.lockstep.testing.faults.history.Query;
@@ -17,7 +13,6 @@ import java.util.function.Supplier;
 /** Records the final state of the tables, of each view through each node, and of the audit. All nodes must be up. */
 final class FinalReader {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
     /** The time within which P1 promises that a write appears in every view. */
     private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(30);
@@ -27,14 +22,11 @@ final class FinalReader {
     static void recordFinalState(Recording recording) {
         try (RecordingClient client = new RecordingClient(recording, RETRY_TIMEOUT)) {
             long finalCut = readTables(client);
-            Stopwatch stopwatch = Stopwatch.createStarted();
+            RetryDeadline deadline = new RetryDeadline(VISIBILITY_TIMEOUT);
             for (int hostIndex = 0; hostIndex < recording.url().hosts().size(); hostIndex++) {
                 client.session().selectHost(hostIndex);
                 for (Query scan : LedgerSchema.VIEW_SCANS) {
-                    while (readCut(client, Read.Mode.SESSION, scan) < finalCut
-                            && stopwatch.elapsed().compareTo(VISIBILITY_TIMEOUT) < 0) {
-                        Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-                    }
+                    deadline.retryUntil(() -> readCut(client, Read.Mode.SESSION, scan), cut -> cut >= finalCut);
                     readCut(client, Read.Mode.FINAL, scan);
                 }
             }
@@ -69,14 +61,6 @@ final class FinalReader {
     }
 
     private static void retryCall(Supplier<Call> operation) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        for (Call call = operation.get(); !call.hasSucceeded(); call = operation.get()) {
-            checkState(
-                    stopwatch.elapsed().compareTo(RETRY_TIMEOUT) < 0,
-                    "still failing after %s: %s",
-                    RETRY_TIMEOUT,
-                    call);
-            Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-        }
+        new RetryDeadline(RETRY_TIMEOUT).requireSuccess(operation);
     }
 }

@@ -3,7 +3,9 @@ package io.lockstep.testing.faults.workload;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.client.DatabaseUrl;
+import io.lockstep.testing.faults.history.AdminStatement;
 import io.lockstep.testing.faults.history.Call;
 import io.lockstep.testing.faults.history.HistoryFile;
 import java.io.IOException;
@@ -18,10 +20,14 @@ import java.util.concurrent.Future;
 
 /** Creates the ledger schema and records the operations of concurrent clients. */
 public final class HistoryRecorder implements AutoCloseable {
+    private static final Duration NODE_LISTING_INTERVAL = Duration.ofMillis(250);
+    private static final Duration NODE_LISTING_TIMEOUT = Duration.ofSeconds(3);
+
     private final Recording recording;
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final List<Future<?>> clients = new ArrayList<>();
     private final Random seeds;
+    private volatile boolean isClosed;
 
     public HistoryRecorder(DatabaseUrl url, Path historyPath, long seed) throws IOException {
         recording = new Recording(url, new HistoryFile(historyPath));
@@ -38,6 +44,7 @@ public final class HistoryRecorder implements AutoCloseable {
     }
 
     public void startClients(int clientCount) {
+        executor.execute(this::recordNodeStates);
         for (int index = 0; index < clientCount; index++) {
             LedgerWorkload workload = new LedgerWorkload(recording, seeds.nextLong());
             startClient(index % 2 == 0 ? workload::runLongSession : workload::runShortSessions);
@@ -49,8 +56,9 @@ public final class HistoryRecorder implements AutoCloseable {
         startClient(new AdminWorkload(recording, seeds.nextLong())::runMembershipChanges);
     }
 
-    /** Stops the clients and records the final state. Call it once all faults have ended. */
+    /** Records the recovery under load, stops the clients and records the final state. Call it once all faults have ended. */
     public void finishRecording() {
+        RecoveryProbe.recordRecovery(recording);
         recording.stopClients();
         clients.forEach(Futures::getUnchecked);
         FinalReader.recordFinalState(recording);
@@ -59,8 +67,24 @@ public final class HistoryRecorder implements AutoCloseable {
     @Override
     public void close() throws IOException {
         recording.stopClients();
+        isClosed = true;
         executor.close();
         recording.history().close();
+    }
+
+    private void recordNodeStates() {
+        try (RecordingClient client = new RecordingClient(recording, NODE_LISTING_TIMEOUT)) {
+            while (!isClosed) {
+                Call call = client.listUnreadyNodes(AdminStatement.Kind.LIST_UNREADY_NODES)
+                        .call();
+                if (!call.hasSucceeded()) {
+                    client.session()
+                            .selectHost((call.hostIndex() + 1)
+                                    % recording.url().hosts().size());
+                }
+                Uninterruptibles.sleepUninterruptibly(NODE_LISTING_INTERVAL);
+            }
+        }
     }
 
     private void startClient(Runnable client) {

@@ -86,10 +86,19 @@ final class RecordingClient implements AutoCloseable {
     }
 
     Call sendAdminStatement(AdminStatement.Kind kind, String viewName, String sql) {
+        return recordAdminStatement(kind, viewName, sql).call();
+    }
+
+    AdminStatement listUnreadyNodes(AdminStatement.Kind kind) {
+        return recordAdminStatement(kind, "", "SELECT node_id FROM lockstep.nodes WHERE state <> 'up'");
+    }
+
+    private AdminStatement recordAdminStatement(AdminStatement.Kind kind, String viewName, String sql) {
         List<String> rows = new ArrayList<>();
         Call call = session.runAction(connection -> rows.addAll(queryStrings(connection, sql)));
-        recording.history().appendOperation(new AdminStatement(call, kind, viewName, sql, rows));
-        return call;
+        AdminStatement statement = new AdminStatement(call, kind, viewName, sql, rows);
+        recording.history().appendOperation(statement);
+        return statement;
     }
 
     Call listAuditMismatches() {

@@ -1,5 +1,6 @@
 package io.lockstep.testing.faults.check;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.testing.faults.history.AdminStatement;
@@ -34,6 +35,12 @@ class CheckersTest {
     private final List<Operation> operations = new ArrayList<>();
     private final List<List<Long>> entries = new ArrayList<>();
     private long timeMicros;
+    private int hostIndex;
+    private Runnable recovery = () -> {
+        addAdminStatement(Kind.AWAIT_RECOVERY, List.of());
+        addProbeWrite(0);
+        addProbeWrite(1);
+    };
 
     @BeforeEach
     void writeTwoVersions() {
@@ -73,7 +80,7 @@ class CheckersTest {
 
     @Test
     void rejectsViewThatNeverCatchesUp() {
-        addRead(READER, Read.Mode.FINAL, createTotals(1));
+        addRead(READER, Read.Mode.FINAL, createGrandTotal(1, 0, 1));
         assertFailedCheckers(DurabilityChecker.class);
     }
 
@@ -186,7 +193,7 @@ class CheckersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"40001", "53000", "55P03", "57P03"})
+    @ValueSource(strings = {"40001", "53000", "55P03", "57P01", "57P03"})
     void rejectsRefusedWriteThatCommitted(String sqlState) {
         addFailedWrite(sqlState);
         assertFailedCheckers();
@@ -231,8 +238,86 @@ class CheckersTest {
         assertFailedCheckers(ReadOnlyTransactionChecker.class);
     }
 
+    @Test
+    void rejectsViewThatLagsAfterThirtySecondsWithAllNodesUp() {
+        addNodeListings(29);
+        addRead(READER, Read.Mode.SESSION, createTotals(1));
+        assertFailedCheckers();
+        addNodeListings(3);
+        addRead(READER, Read.Mode.SESSION, createTotals(1));
+        addNodeListings(1);
+        assertFailedCheckers(VisibilityChecker.class);
+    }
+
+    @Test
+    void acceptsViewThatLagsSoonAfterANodeWasDown() {
+        addNodeListings(40);
+        addAdminStatement(Kind.LIST_UNREADY_NODES, List.of("2"));
+        addNodeListings(29);
+        addRead(READER, Read.Mode.SESSION, createTotals(1));
+        addNodeListings(10);
+        assertFailedCheckers();
+    }
+
+    @Test
+    void rejectsNodeThatNeverComesUp() {
+        recovery = () -> {
+            addAdminStatement(Kind.AWAIT_RECOVERY, List.of("2"));
+            addProbeWrite(0);
+            addProbeWrite(1);
+        };
+        assertFailedCheckers(AvailabilityChecker.class);
+    }
+
+    @Test
+    void rejectsShardWhoseWritesNeverResume() {
+        recovery = () -> {
+            addProbeWrite(1);
+            addAdminStatement(Kind.AWAIT_RECOVERY, List.of());
+            addProbeWrite(0);
+        };
+        assertFailedCheckers(AvailabilityChecker.class);
+    }
+
+    @Test
+    void rejectsLatestReadsThatResumeLate() {
+        Runnable writes = recovery;
+        recovery = () -> {
+            writes.run();
+            timeMicros += SECONDS.toMicros(31);
+        };
+        assertFailedCheckers(AvailabilityChecker.class);
+    }
+
+    @Test
+    void rejectsNodeThatAnswersOnlyReadsWithoutToken() {
+        Runnable writes = recovery;
+        recovery = () -> {
+            writes.run();
+            hostIndex = 1;
+            addRead(READER, Read.Mode.FINAL, createGrandTotal(99, 99, entries.size()));
+            hostIndex = 0;
+        };
+        assertFailedCheckers(AvailabilityChecker.class);
+    }
+
+    private void addNodeListings(int secondCount) {
+        for (int second = 0; second < secondCount; second++) {
+            timeMicros += SECONDS.toMicros(1);
+            addAdminStatement(Kind.LIST_UNREADY_NODES, List.of());
+        }
+    }
+
+    private void addProbeWrite(int shardId) {
+        long id = 900L + shardId;
+        operations.add(new Write(createCall(id, Call.SUCCESS), Write.Mode.PIPELINED, id, id, id, 1, shardId, 90));
+        entries.add(List.of(id, 1L, id, id, (long) shardId));
+    }
+
     private void assertFailedCheckers(Class<?>... expectedCheckers) {
         int operationCount = operations.size();
+        int entryCount = entries.size();
+        recovery.run();
         QueryResult grandTotal = createGrandTotal(99, 99, entries.size());
         addRead(
                 98,
@@ -244,6 +329,7 @@ class CheckersTest {
         addAdminStatement(Kind.LIST_AUDIT_MISMATCHES, List.of());
         CheckReport report = CheckReport.checkHistory(new History(operations));
         operations.subList(operationCount, operations.size()).clear();
+        entries.subList(entryCount, entries.size()).clear();
         assertThat(report.failedCheckers())
                 .as(report.text())
                 .isEqualTo(Stream.of(expectedCheckers).map(Class::getSimpleName).toList());
@@ -293,7 +379,7 @@ class CheckersTest {
 
     private Call createCall(long sessionId, String sqlState) {
         timeMicros += 2;
-        return new Call(sessionId, 0, timeMicros, timeMicros + 1, sqlState, "");
+        return new Call(sessionId, hostIndex, timeMicros, timeMicros + 1, sqlState, "");
     }
 
     private static QueryResult createAccount(long version) {
