@@ -1,13 +1,10 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.shard.execution.RowReader;
 import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.KeyCodec;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A leader's filters over all primary keys of the tables that receive many insertions. Every insertion looks up an
  * absent key, which costs the store more than the rest of the statement; see journal/shard-write-path.md.
  *
- * <p>Building a filter scans the table. The scan gives up after a number of rows proportional to the insertions so far,
- * and is repeated after twice as many, so a large table with few insertions costs little.
+ * <p>Building a filter scans the table. The scan pauses after a number of rows proportional to the insertions so far,
+ * and continues after twice as many, so a large table with few insertions costs little.
  */
 final class TableKeyFilters {
     private static final int FIRST_BUILD_INSERTION_COUNT = 256;
@@ -29,6 +26,14 @@ final class TableKeyFilters {
         /** Receives every key inserted since its build started. */
         @Nullable
         KeyFilter filter;
+
+        /** The incomplete scan for {@link #filter}, unless it is running. */
+        @Nullable
+        KeyScan pausedScan;
+
+        long getSizeBytes() {
+            return (filter == null ? 0 : filter.sizeBytes()) + (pausedScan == null ? 0 : pausedScan.getSizeBytes());
+        }
     }
 
     private final int shardId;
@@ -66,7 +71,9 @@ final class TableKeyFilters {
             if (table.filter.sizeBytes() > previousBytes && computeFreeBytes() < 0) {
                 discardFilter(storageId, table);
             }
-        } else if (table.insertionCount >= table.nextBuildInsertionCount) {
+        }
+        if (table.insertionCount >= table.nextBuildInsertionCount
+                && (table.filter == null || table.pausedScan != null)) {
             buildFilter(storageId, table);
         }
     }
@@ -78,47 +85,46 @@ final class TableKeyFilters {
     }
 
     private void buildFilter(long storageId, TableState table) {
+        KeyScan scan = Objects.requireNonNullElseGet(
+                table.pausedScan, () -> new KeyScan(StorageKeys.forRow(shardId, storageId, new byte[0])));
+        table.pausedScan = null;
         long maxRowCount = Math.min(
                 table.insertionCount * SCANNED_ROWS_PER_INSERTION, computeFreeBytes() / KeyFilter.BYTES_PER_KEY);
-        KeyFilter filter = new KeyFilter(0);
+        KeyFilter filter = Objects.requireNonNullElseGet(table.filter, () -> new KeyFilter(0));
         table.filter = filter;
         LeaderRows.Frozen frozen = freezer.get();
         services.store
-                .scanReads()
-                .submit(
+                .filterReads()
+                .submitLong(
                         () -> {
                             try (frozen) {
-                                return scanKeys(frozen, storageId, maxRowCount);
+                                return scan.continueScan(frozen, maxRowCount);
                             }
                         },
                         scanned -> {
-                            if (scanned.isEmpty() || !filter.equals(table.filter)) {
-                                discardFilter(storageId, table);
+                            if (!filter.equals(table.filter)) {
                                 return;
                             }
-                            filter.addAll(scanned.orElseThrow());
-                            replaceComplete(filters -> filters.put(storageId, filter));
+                            if (scanned.isEmpty()) {
+                                pauseScan(storageId, table, scan);
+                            } else {
+                                filter.addAll(scanned.orElseThrow());
+                                replaceComplete(filters -> filters.put(storageId, filter));
+                            }
                         });
     }
 
-    private Optional<KeyFilter> scanKeys(RowReader rows, long storageId, long maxRowCount) {
-        IntArrayList hashes = new IntArrayList();
-        byte[] prefix = StorageKeys.forRow(shardId, storageId, new byte[0]);
-        rows.scan(
-                prefix,
-                KeyCodec.prefixEnd(prefix),
-                false,
-                (key, _) -> hashes.add(new ByteKey(key).hashCode()) && hashes.size() < maxRowCount);
-        if (hashes.size() >= maxRowCount) {
-            return Optional.empty();
+    private void pauseScan(long storageId, TableState table, KeyScan scan) {
+        table.pausedScan = scan;
+        table.nextBuildInsertionCount *= 2;
+        if (computeFreeBytes() < 0) {
+            discardFilter(storageId, table);
         }
-        KeyFilter filter = new KeyFilter(hashes.size());
-        hashes.intStream().forEach(filter::add);
-        return Optional.of(filter);
     }
 
     private void discardFilter(long storageId, TableState table) {
         table.filter = null;
+        table.pausedScan = null;
         table.nextBuildInsertionCount = 2 * table.insertionCount;
         replaceComplete(filters -> filters.remove(storageId));
     }
@@ -131,8 +137,6 @@ final class TableKeyFilters {
 
     private long computeFreeBytes() {
         return services.getCacheBytesPerLeader()
-                - tables.values().stream()
-                        .mapToLong(table -> table.filter == null ? 0 : table.filter.sizeBytes())
-                        .sum();
+                - tables.values().stream().mapToLong(TableState::getSizeBytes).sum();
     }
 }

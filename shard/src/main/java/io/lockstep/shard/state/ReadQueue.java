@@ -19,10 +19,16 @@ public final class ReadQueue {
 
     private int runningReadCount;
 
-    public ReadQueue(EventLoop loop, int laneCount, Consumer<Exception> onFailure) {
+    ReadQueue(EventLoop loop, int maxRunningReadCount, Consumer<Exception> onFailure) {
         this.loop = loop;
-        this.maxRunningReadCount = Math.clamp(MAX_RUNNING_READS_PER_NODE / laneCount, 1, MAX_RUNNING_READS_PER_LANE);
+        this.maxRunningReadCount = maxRunningReadCount;
         this.onFailure = onFailure;
+    }
+
+    /** Creates a queue with its share of the threads of a node that has {@code laneCount} shard lanes. */
+    static ReadQueue createForLane(EventLoop loop, int laneCount, Consumer<Exception> onFailure) {
+        return new ReadQueue(
+                loop, Math.clamp(MAX_RUNNING_READS_PER_NODE / laneCount, 1, MAX_RUNNING_READS_PER_LANE), onFailure);
     }
 
     public <T> void submit(Callable<T> read, Consumer<T> callback) {

@@ -29,6 +29,7 @@ public final class ShardStore implements AutoCloseable {
     private final StateStore data;
     private final ReadQueue statementReads;
     private final ReadQueue scanReads;
+    private final ReadQueue filterReads;
     private final SmallReadBatcher smallScanReads;
 
     /** Opens the newest generation and loads its replicas. Blocks. */
@@ -39,8 +40,9 @@ public final class ShardStore implements AutoCloseable {
         this.generation = listGenerations().max().orElse(1);
         this.data = openOrReplace();
         EventLoop loop = runtime.loop(lane.lane());
-        this.statementReads = new ReadQueue(loop, lane.count(), this::haltOnFailure);
-        this.scanReads = new ReadQueue(loop, lane.count(), this::haltOnFailure);
+        this.statementReads = ReadQueue.createForLane(loop, lane.count(), this::haltOnFailure);
+        this.scanReads = ReadQueue.createForLane(loop, lane.count(), this::haltOnFailure);
+        this.filterReads = new ReadQueue(loop, 1, this::haltOnFailure);
         this.smallScanReads = new SmallReadBatcher(loop, lane.count(), this::haltOnFailure);
     }
 
@@ -101,6 +103,11 @@ public final class ShardStore implements AutoCloseable {
     /** Returns the queue for table scans, which must not delay statements. */
     public ReadQueue scanReads() {
         return scanReads;
+    }
+
+    /** Returns the queue for building key filters. It runs one scan, since all shards tend to need theirs at the same time. */
+    public ReadQueue filterReads() {
+        return filterReads;
     }
 
     /** Returns the queue for small pages, which must not wait behind long scans. */

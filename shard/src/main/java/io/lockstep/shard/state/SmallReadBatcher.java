@@ -20,7 +20,7 @@ public final class SmallReadBatcher {
 
     SmallReadBatcher(EventLoop loop, int laneCount, Consumer<Exception> onFailure) {
         this.loop = loop;
-        this.queue = new ReadQueue(loop, laneCount, onFailure);
+        this.queue = ReadQueue.createForLane(loop, laneCount, onFailure);
     }
 
     public void submit(Supplier<Message> work, Consumer<Message> callback) {
