@@ -46,6 +46,10 @@ public final class StateCache {
         return store.get(storeKey);
     }
 
+    void scanStored(byte[] from, byte[] to, StateReader.EntryVisitor visitor) {
+        store.scan(from, to, false, visitor);
+    }
+
     void addUsedBytes(long byteCount) {
         usedBytes += byteCount;
     }

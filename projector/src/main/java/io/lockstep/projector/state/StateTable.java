@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class StateTable<E extends StateEntry> {
     private static final int MAX_INLINE_KEY_BYTES = Long.BYTES - 1;
 
+    /** Scanning an entry costs about a tenth of reading it by key, so preloading at most doubles the cost of the misses. */
+    private static final int MISSES_PER_PRELOAD = 16;
+
+    /** About 128 small entries. */
+    private static final int PRELOAD_BYTES = 24 << 10;
+
     private final StageState state;
     private final byte[] prefix;
     private final BiFunction<StateTable<E>, byte[], E> entryFactory;
@@ -25,25 +31,39 @@ public final class StateTable<E extends StateEntry> {
     /** While false, every stored key is cached, so a miss needs no read. */
     private boolean hasUncachedKeys;
 
+    /** Every stored key below this one is cached. Null once preloading has finished, or an eviction has ended it. */
+    private byte @Nullable [] nextPreloadKey;
+
+    private int missesSincePreload;
+
     StateTable(
             StageState state, byte[] prefix, boolean hasStoredKeys, BiFunction<StateTable<E>, byte[], E> entryFactory) {
         this.state = state;
         this.prefix = prefix;
         this.hasUncachedKeys = hasStoredKeys;
+        this.nextPreloadKey = hasStoredKeys ? prefix : null;
         this.entryFactory = entryFactory;
     }
 
-    @SuppressWarnings("unchecked") // Only entryFactory creates entries.
     public E get(byte[] key) {
+        E entry = findCached(key);
+        if (entry == null) {
+            return load(key);
+        }
+        entry.isReferenced = true;
+        return entry;
+    }
+
+    @SuppressWarnings("unchecked") // Only entryFactory creates entries.
+    private @Nullable E findCached(byte[] key) {
         long fingerprint = computeFingerprint(key);
         for (StateEntry entry = buckets[getBucketIndex(fingerprint)]; entry != null; entry = entry.nextInBucket) {
             if (entry.fingerprint == fingerprint
                     && (key.length <= MAX_INLINE_KEY_BYTES || Arrays.equals(entry.keyBytes(), key))) {
-                entry.isReferenced = true;
                 return (E) entry;
             }
         }
-        return load(key);
+        return null;
     }
 
     /** Touches the entries of {@code keys} in a loop short enough for the processor to overlap their cache misses. */
@@ -75,6 +95,7 @@ public final class StateTable<E extends StateEntry> {
         linkChain(chain, evicted);
         entryCount--;
         hasUncachedKeys |= !evicted.isEmpty();
+        nextPreloadKey = null;
         state.addCachedBytes(-evicted.accountedBytes);
     }
 
@@ -91,8 +112,35 @@ public final class StateTable<E extends StateEntry> {
     }
 
     private E load(byte[] key) {
+        E entry = addEntry(key, hasUncachedKeys ? state.cache().readStored(toStoreKey(key)) : null);
+        if (nextPreloadKey != null && ++missesSincePreload == MISSES_PER_PRELOAD) {
+            missesSincePreload = 0;
+            preloadEntries(nextPreloadKey);
+        }
+        return entry;
+    }
+
+    /** The store is current for every key that is not cached, because a modified entry stays cached until it is written. */
+    private void preloadEntries(byte[] startKey) {
+        StateCache cache = state.cache();
+        long limitBytes = cache.usedBytes() + PRELOAD_BYTES;
+        nextPreloadKey = null;
+        cache.scanStored(startKey, KeyCodec.prefixEnd(prefix), (storeKey, stored) -> {
+            if (cache.usedBytes() >= limitBytes) {
+                nextPreloadKey = storeKey;
+                return false;
+            }
+            byte[] key = Arrays.copyOfRange(storeKey, prefix.length, storeKey.length);
+            if (findCached(key) == null) {
+                addEntry(key, stored);
+            }
+            return true;
+        });
+        hasUncachedKeys = nextPreloadKey != null;
+    }
+
+    private E addEntry(byte[] key, byte @Nullable [] stored) {
         E entry = entryFactory.apply(this, key);
-        byte[] stored = hasUncachedKeys ? state.cache().readStored(toStoreKey(key)) : null;
         if (stored != null) {
             entry.read(new ByteReader(stored));
         }

@@ -54,7 +54,7 @@ class SortedMultisetTest {
         assertThat(storedKeys).isEmpty();
     }
 
-    private static void writeBack(StageState state, StateStore store) {
+    static void writeBack(StageState state, StateStore store) {
         WriteBack entries = state.startWriteBack();
         StoreUpdate update = new StoreUpdate();
         entries.encodeInto(update, Long.MAX_VALUE);
