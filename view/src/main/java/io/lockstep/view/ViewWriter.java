@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** Drives all the view replicas of a node on one event loop, and serves {@code Service.VIEW}. */
@@ -51,6 +52,7 @@ final class ViewWriter {
     private List<ReplicaWriter> writers = List.of();
     private boolean isStepScheduled;
     private boolean isPassRequested;
+    private boolean isPreparingSlab;
     private boolean acceptsFrames = true;
     private volatile List<ReplicaProgress> progress = List.of();
     private volatile boolean isCaughtUp;
@@ -124,7 +126,19 @@ final class ViewWriter {
         writers.forEach(ReplicaWriter::onTick);
         requestStep();
         publishStatus();
+        prepareSpareSlab();
         loop.schedule(CutHistory.TICK_NANOS, this::onTick);
+    }
+
+    private void prepareSpareSlab() {
+        Arena arena = memory.getReclaimer().getArena();
+        if (!isPreparingSlab && arena.needsSpareSlab()) {
+            isPreparingSlab = true;
+            loop.runInBackground(
+                    Executors.callable(arena::addSpareSlab, true),
+                    _ -> isPreparingSlab = false,
+                    _ -> isPreparingSlab = false);
+        }
     }
 
     private void requestStep() {

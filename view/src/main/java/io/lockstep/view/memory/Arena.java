@@ -29,6 +29,7 @@ public final class Arena {
         BULK
     }
 
+    private final SlabPool slabs;
     private final RegionCache compactRegions;
     private final RegionCache bulkRegions;
     private final long sharingThresholdBytes;
@@ -39,8 +40,9 @@ public final class Arena {
      */
     public Arena(int slabBytes, long sharingThresholdBytes) {
         this.sharingThresholdBytes = sharingThresholdBytes;
-        compactRegions = new RegionCache(slabBytes);
-        bulkRegions = new RegionCache(slabBytes);
+        slabs = new SlabPool(slabBytes);
+        compactRegions = new RegionCache(slabs);
+        bulkRegions = new RegionCache(slabs);
     }
 
     public static long getAddress(long handle) {
@@ -108,7 +110,21 @@ public final class Arena {
         return compactRegions.getAllocatedBytes() + bulkRegions.getAllocatedBytes();
     }
 
-    /** Returns the total size of the slabs. */
+    /** Returns whether the arena has outgrown its first slabs, and a further spare one fits below the sharing threshold. */
+    public boolean needsSpareSlab() {
+        long slabBytes = slabs.getSlabBytes();
+        return slabBytes >= SlabPool.MIN_SPARE_BYTES
+                && getReservedBytes() > Pool.values().length * slabBytes
+                && slabs.getSpareCount() < SlabPool.MAX_SPARE_COUNT
+                && getReservedBytes() + (slabs.getSpareCount() + 1) * slabBytes <= sharingThresholdBytes;
+    }
+
+    /** Prepares a slab whose first use causes no page fault. Blocks, but delays no allocation. */
+    public void addSpareSlab() {
+        slabs.addSpare();
+    }
+
+    /** Returns the total size of the slabs in use. */
     public long getReservedBytes() {
         return compactRegions.getReservedBytes() + bulkRegions.getReservedBytes();
     }

@@ -31,6 +31,7 @@ final class RegionAllocator {
     private static final int NEXT_LINK = 8;
     private static final int PREVIOUS_LINK = 16;
 
+    private final SlabPool slabs;
     private final int slabCapacity;
     private final long[] binHeads = new long[getBin(Integer.MAX_VALUE) + 1];
     private final BitSet nonEmptyBins = new BitSet();
@@ -38,8 +39,9 @@ final class RegionAllocator {
     private long allocatedBytes;
     private long reservedBytes;
 
-    RegionAllocator(int slabBytes) {
-        slabCapacity = slabBytes - ALIGNMENT;
+    RegionAllocator(SlabPool slabs) {
+        this.slabs = slabs;
+        slabCapacity = slabs.getSlabBytes() - ALIGNMENT;
     }
 
     static int getBin(int size) {
@@ -112,7 +114,7 @@ final class RegionAllocator {
     }
 
     private long addSlab(int capacity) {
-        var slab = new NativeRegion((long) capacity + ALIGNMENT);
+        NativeRegion slab = slabs.takeSlab((long) capacity + ALIGNMENT);
         slabsByAddress.put(slab.getAddress(), slab);
         reservedBytes += slab.getSizeBytes();
         NativeMemory.setInt(slab.getAddress(), capacity);

@@ -20,9 +20,9 @@ final class RegionCache {
     private int cachedBytes;
     private long allocatedBytes;
 
-    RegionCache(int slabBytes) {
-        this.slabBytes = slabBytes;
-        allocator = new RegionAllocator(slabBytes);
+    RegionCache(SlabPool slabs) {
+        slabBytes = slabs.getSlabBytes();
+        allocator = new RegionAllocator(slabs);
         Arrays.setAll(stacks, _ -> new LongArrayList());
     }
 

@@ -15,6 +15,21 @@ class ArenaTest {
     private final Arena arena = new Arena(SLAB_BYTES, 0);
 
     @Test
+    void needsSpareSlabsOnlyWhileItGrowsBelowTheSharingThreshold() {
+        int slabBytes = SlabPool.MIN_SPARE_BYTES;
+        var growing = new Arena(slabBytes, 8L * slabBytes);
+        List<Long> slabCountsAtSpares = new ArrayList<>();
+        while (growing.getReservedBytes() < 10L * slabBytes) {
+            growing.allocate(Arena.Pool.BULK, 1000);
+            while (growing.needsSpareSlab()) {
+                growing.addSpareSlab();
+                slabCountsAtSpares.add(growing.getReservedBytes() / slabBytes);
+            }
+        }
+        assertThat(slabCountsAtSpares).containsExactly(3L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
     void aPoolUsesTheFreeMemoryOfTheOtherBeforeItGrows() {
         long[] handles = LongStream.generate(() -> arena.allocate(Arena.Pool.BULK, 1000))
                 .limit(4000)
