@@ -11,6 +11,8 @@ import java.util.Queue;
  * The connections of one event loop that have input to dispatch. They take bounded turns, in time slices between which
  * the loop does its other work, so that neither a long pipeline nor many clients delay replication and view
  * maintenance. The wait for a turn also measures overload. journal/overload.md has the measurements.
+ *
+ * <p>Connections with a request or two have a queue and a slice of their own, so they do not wait behind pipelines.
  */
 public final class DispatchQueue {
     static final int MAX_MESSAGES_PER_TURN = 256;
@@ -32,7 +34,8 @@ public final class DispatchQueue {
     private record Entry(Source source, long enqueuedNanos, long earlierMessageCount) {}
 
     private final EventLoop loop;
-    private final Queue<Entry> entries = new ArrayDeque<>();
+    private final Queue<Entry> shortTurns = new ArrayDeque<>();
+    private final Queue<Entry> longTurns = new ArrayDeque<>();
     private long messageCount;
     private long scheduledNanos;
     private boolean isScheduled;
@@ -41,13 +44,13 @@ public final class DispatchQueue {
         this.loop = loop;
     }
 
-    void add(Source source) {
-        entries.add(new Entry(source, loop.nowNanos(), messageCount));
+    void add(Source source, boolean isShort) {
+        (isShort ? shortTurns : longTurns).add(new Entry(source, loop.nowNanos(), messageCount));
         scheduleSlice();
     }
 
     private void scheduleSlice() {
-        if (!isScheduled && !entries.isEmpty()) {
+        if (!isScheduled && !(shortTurns.isEmpty() && longTurns.isEmpty())) {
             isScheduled = true;
             scheduledNanos = loop.nowNanos();
             loop.executeAtLowPriority(this::runSlice);
@@ -55,9 +58,16 @@ public final class DispatchQueue {
     }
 
     private void runSlice() {
-        long startNanos = loop.nowNanos();
         // As long as the work before it, so that a build or a scan does not starve the clients.
-        long sliceNanos = Math.clamp(startNanos - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+        long sliceNanos = Math.clamp(loop.nowNanos() - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+        runTurns(shortTurns, sliceNanos);
+        runTurns(longTurns, sliceNanos);
+        isScheduled = false;
+        scheduleSlice();
+    }
+
+    private void runTurns(Queue<Entry> entries, long sliceNanos) {
+        long startNanos = loop.nowNanos();
         long now = startNanos;
         for (int remaining = entries.size(); remaining > 0 && now - startNanos < sliceNanos; remaining--) {
             Entry entry = entries.remove();
@@ -65,7 +75,5 @@ public final class DispatchQueue {
                     && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT);
             now = loop.nowNanos();
         }
-        isScheduled = false;
-        scheduleSlice();
     }
 }

@@ -14,6 +14,9 @@ final class InputBuffer {
 
     private static final int LARGE_MESSAGE_BYTES = 256 << 10;
 
+    private static final int MAX_SHORT_BYTES = 4096;
+    private static final int MAX_SHORT_REQUEST_COUNT = 2;
+
     private final BufferPool pool;
     private @Nullable ByteWriter buffer;
     private int position;
@@ -82,6 +85,18 @@ final class InputBuffer {
             }
             offset += 1 + length;
         }
+    }
+
+    /** Returns whether the input is small and has few requests, each of which ends with a Sync or a Query message. */
+    boolean isShort() {
+        if (size() > MAX_SHORT_BYTES) {
+            return false;
+        }
+        int[] requestCount = {0};
+        peekMessages(
+                new MessageReader(),
+                type -> (type != 'S' && type != 'Q') || ++requestCount[0] <= MAX_SHORT_REQUEST_COUNT);
+        return requestCount[0] <= MAX_SHORT_REQUEST_COUNT;
     }
 
     void releaseIfEmpty() {

@@ -88,7 +88,8 @@ public final class OutputBuffer {
                 : connection.allocate(flushableBytes).writeBytes(buffer.array(), 0, flushableBytes);
         int remainingBytes = buffer.size() - flushableBytes;
         if (remainingBytes <= MAX_SAVED_BYTES) {
-            savedBytes = Arrays.copyOfRange(buffer.array(), flushableBytes, buffer.size());
+            savedBytes =
+                    remainingBytes == 0 ? NO_BYTES : Arrays.copyOfRange(buffer.array(), flushableBytes, buffer.size());
             pool.releaseOutput(buffer);
             buffer = null;
         } else if (flushableBytes > 0) {

@@ -265,7 +265,7 @@ public final class PgConnection implements ConnectionHandler {
             isQueued = remainingTurnMessages == 0 && input.size() > 0;
             remainingTurnMessages = 0;
             if (isQueued) {
-                queue.add(this::dispatchTurn);
+                queue.add(this::dispatchTurn, input.isShort());
             }
         }
     }

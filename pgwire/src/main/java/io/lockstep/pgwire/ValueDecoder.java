@@ -8,6 +8,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.BinaryFormat;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
 
@@ -18,6 +19,9 @@ public final class ValueDecoder {
     private ValueDecoder() {}
 
     public static Object decode(byte[] bytes, int offset, int length, SqlType type, boolean isBinary, ZoneId timeZone) {
+        if (isBinary && length == Long.BYTES && type.equals(SqlType.BIGINT)) {
+            return ByteBuffer.wrap(bytes).getLong(offset);
+        }
         if (isBinary) {
             return BinaryFormat.decode(Arrays.copyOfRange(bytes, offset, offset + length), type);
         }

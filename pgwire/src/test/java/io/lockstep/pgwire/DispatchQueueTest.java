@@ -7,6 +7,7 @@ import io.lockstep.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,16 +16,39 @@ class DispatchQueueTest {
     private final SimulatedLoop loop = simulation.node(0).start().loop(0);
     private final DispatchQueue queue = new DispatchQueue(loop);
 
+    @Test
+    void shortTurnsPrecedeLongOnesWithoutStarvingThem() {
+        StringBuilder turns = new StringBuilder();
+        addRepeatingSource(turns, false);
+        addRepeatingSource(turns, true);
+
+        simulation.runUntil(() -> turns.length() >= 6, Duration.ofSeconds(1));
+
+        assertThat(turns).startsWith("SLSLSL");
+    }
+
+    private void addRepeatingSource(StringBuilder turns, boolean isShort) {
+        queue.add(
+                _ -> {
+                    turns.append(isShort ? 'S' : 'L');
+                    addRepeatingSource(turns, isShort);
+                    return 1;
+                },
+                isShort);
+    }
+
     @ParameterizedTest
     @CsvSource({"150, 1000, 52", "150, 0, 0", "10, 1000, 0"})
     void overloadNeedsBothDelayAndQueuedWork(int connectionCount, int delayMillis, int expectedOverloadedCount) {
         List<Boolean> turns = new ArrayList<>();
         loop.pause();
         for (int i = 0; i < connectionCount; i++) {
-            queue.add(isOverloaded -> {
-                turns.add(isOverloaded);
-                return DispatchQueue.MAX_MESSAGES_PER_TURN;
-            });
+            queue.add(
+                    isOverloaded -> {
+                        turns.add(isOverloaded);
+                        return DispatchQueue.MAX_MESSAGES_PER_TURN;
+                    },
+                    false);
         }
         simulation.runFor(Duration.ofMillis(delayMillis));
         loop.resume();

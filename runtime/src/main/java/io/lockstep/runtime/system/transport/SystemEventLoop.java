@@ -1,5 +1,6 @@
 package io.lockstep.runtime.system.transport;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,6 +30,9 @@ public final class SystemEventLoop implements EventLoop {
 
     /** Lets a message pass through the roles of one loop without waiting for low-priority tasks at each. */
     private static final int ROUNDS_BEFORE_LOW_PRIORITY = 3;
+
+    /** No further round starts after this long, because then the tasks are a backlog rather than one message. */
+    private static final long MAX_ROUNDS_NANOS = MICROSECONDS.toNanos(300);
 
     private final Thread thread;
     private final ManualIoEventLoop io;
@@ -150,9 +154,7 @@ public final class SystemEventLoop implements EventLoop {
 
     private void run() {
         while (!io.isTerminated()) {
-            for (int round = 0; round < (lowPriorityTasks.isEmpty() ? 1 : ROUNDS_BEFORE_LOW_PRIORITY); round++) {
-                runAndFlush(localTasks);
-            }
+            runTaskRounds();
             runAndFlush(lowPriorityTasks);
             if (localTasks.isEmpty() && lowPriorityTasks.isEmpty()) {
                 io.run(0);
@@ -160,6 +162,17 @@ public final class SystemEventLoop implements EventLoop {
                 io.runNow();
             }
         }
+    }
+
+    private void runTaskRounds() {
+        long startNanos = nowNanos();
+        int roundCount = 0;
+        do {
+            runAndFlush(localTasks);
+        } while (++roundCount < ROUNDS_BEFORE_LOW_PRIORITY
+                && !localTasks.isEmpty()
+                && !lowPriorityTasks.isEmpty()
+                && nowNanos() - startNanos < MAX_ROUNDS_NANOS);
     }
 
     private void runAndFlush(Queue<Runnable> tasks) {
