@@ -1,19 +1,23 @@
 package io.lockstep.projector.stage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.output.RetentionLedger;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
-import io.lockstep.projector.state.WriteBack;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the dirty state and the output of one stage. Between steps that is a checkpoint. Within a step that outgrows
  * memory it is a spill; spilling state removes the checkpoint record until the step ends, since the store then matches
- * no cut.
+ * no cut. A spill stops the operators while it encodes the state, and a checkpoint does not.
  */
 final class Checkpointer {
-    private static final int ENCODED_BYTES_PER_SLICE = 512 << 10;
+    private static final int MIN_SLICE_BYTES = 64 << 10;
+    private static final int MAX_SLICE_BYTES = 512 << 10;
+    private static final int SLICES_PER_CHECKPOINT = 64;
+    private static final long CHECKPOINT_PAUSE_NANOS = MILLISECONDS.toNanos(1);
 
     /** Small spills keep each batch short, since the writes of all stages share one queue. */
     private static final long MAX_UNWRITTEN_OUTPUT_BYTES = 8 << 20;
@@ -21,15 +25,12 @@ final class Checkpointer {
     /** A step that has spilled less than this is not what filled the disk. */
     private static final long MIN_SPILL_LIMIT_BYTES = 1L << 30;
 
-    private record PendingWrite(
-            StoreUpdate update, @Nullable WriteBack entries) {}
-
     private final StageId stageId;
     private final StageState state;
     private final StageOutput output;
     private final StageServices services;
     private final RetentionLedger ledger;
-    private @Nullable PendingWrite encoding;
+    private @Nullable StoreUpdate spill;
     private boolean isWriting;
     private boolean isRequested;
     private boolean isClosed;
@@ -69,7 +70,7 @@ final class Checkpointer {
      * @param currentCut the last cut of the running step, or between steps that of the completed one
      */
     Stage.@Nullable Outcome advance(long currentCut, boolean isInStep) {
-        if (encoding == null) {
+        if (spill == null) {
             boolean isStateDue = isStateDue(isInStep);
             if (!isStateDue && output.unwrittenBytes() <= MAX_UNWRITTEN_OUTPUT_BYTES) {
                 return null;
@@ -77,15 +78,18 @@ final class Checkpointer {
             if (isWriting) {
                 return Stage.Outcome.WAITING;
             }
-            encoding = isStateDue && !isInStep ? startCheckpoint(currentCut) : startSpill(currentCut);
+            isWriting = true;
+            if (isStateDue && !isInStep) {
+                startCheckpoint(currentCut);
+                return null;
+            }
+            spill = startSpill(currentCut);
         }
-        PendingWrite write = encoding;
-        if (write.entries() != null && !write.entries().encodeInto(write.update(), ENCODED_BYTES_PER_SLICE)) {
+        if (!state.encodeWriteBack(MAX_SLICE_BYTES)) {
             return Stage.Outcome.YIELDED;
         }
-        encoding = null;
-        isWriting = true;
-        services.writer().write(write.update(), () -> onWritten(write));
+        services.writer().write(spill, this::onWritten);
+        spill = null;
         return null;
     }
 
@@ -99,7 +103,7 @@ final class Checkpointer {
                 || (isRequested && !isInStep && !isWriting);
     }
 
-    private PendingWrite startCheckpoint(long completedCut) {
+    private void startCheckpoint(long completedCut) {
         StoreUpdate update = new StoreUpdate();
         writeOutput(completedCut, update);
         long retainedCut = ledger.trim(firstNeededCut);
@@ -111,19 +115,32 @@ final class Checkpointer {
         update.put(stageId.toCheckpointKey(), StageCheckpoint.CODEC.encode(checkpoint));
         checkpointCut = completedCut;
         isRequested = false;
-        return new PendingWrite(update, state.startWriteBack());
+        long sliceBytes = Math.clamp(state.dirtyBytes() / SLICES_PER_CHECKPOINT, MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+        state.startWriteBack(update);
+        encodeCheckpoint(update, sliceBytes);
     }
 
-    private PendingWrite startSpill(long currentCut) {
+    private void encodeCheckpoint(StoreUpdate update, long sliceBytes) {
+        if (isClosed) {
+            return;
+        }
+        if (state.encodeWriteBack(sliceBytes)) {
+            services.writer().write(update, this::onWritten);
+        } else {
+            services.scheduler().scheduleTask(CHECKPOINT_PAUSE_NANOS, () -> encodeCheckpoint(update, sliceBytes));
+        }
+    }
+
+    private StoreUpdate startSpill(long currentCut) {
         checkSpillLimit(currentCut);
         StoreUpdate update = new StoreUpdate();
         writeOutput(currentCut, update);
-        if (state.dirtyBytes() <= services.scheduler().getDirtyLimitBytes(true) * 3 / 4) {
-            return new PendingWrite(update, null);
+        if (state.dirtyBytes() > services.scheduler().getDirtyLimitBytes(true) * 3 / 4) {
+            update.delete(stageId.toCheckpointKey());
+            isRequested = true;
+            state.startWriteBack(update);
         }
-        update.delete(stageId.toCheckpointKey());
-        isRequested = true;
-        return new PendingWrite(update, state.startWriteBack());
+        return update;
     }
 
     /** Stops a runaway join at about half of the free disk space, which the shards' logs need too. */
@@ -142,13 +159,11 @@ final class Checkpointer {
         output.writeSegments(update);
     }
 
-    private void onWritten(PendingWrite write) {
+    private void onWritten() {
         if (isClosed) {
             return;
         }
-        if (write.entries() != null) {
-            write.entries().onWritten();
-        }
+        state.finishWriteBack();
         output.forEachLog(OutputLog::onWritten);
         writtenCheckpointCut = checkpointCut;
         isWriting = false;

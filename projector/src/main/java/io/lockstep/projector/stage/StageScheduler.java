@@ -66,6 +66,10 @@ public final class StageScheduler {
         }
     }
 
+    void scheduleTask(long delayNanos, Runnable task) {
+        loop.schedule(delayNanos, task);
+    }
+
     long getNowNanos() {
         return loop.nowNanos();
     }

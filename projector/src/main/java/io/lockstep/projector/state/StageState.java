@@ -1,9 +1,12 @@
 package io.lockstep.projector.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The state tables of one stage, and their entries that the store does not have yet. */
 public final class StageState {
@@ -11,6 +14,11 @@ public final class StageState {
     private final byte[] prefix;
     private final boolean isRecovered;
     private List<StateEntry> dirtyEntries = new ArrayList<>();
+    private @Nullable WriteBack writeBack;
+
+    /** That of {@link #dirtyEntries}. Two values suffice, because one write-back runs at a time. */
+    private byte generation = 1;
+
     private long dirtyBytes;
     private long cachedBytes;
     private int tableCount;
@@ -34,12 +42,29 @@ public final class StageState {
         return dirtyBytes;
     }
 
-    /** Takes the dirty entries. No operator of this stage may run until they are encoded. */
-    public WriteBack startWriteBack() {
-        WriteBack writeBack = new WriteBack(dirtyEntries);
+    /**
+     * Starts adding the dirty entries to {@code update}. Until they are encoded, an operator may modify only an entry
+     * that {@link StateTable#get} has returned since.
+     */
+    public void startWriteBack(StoreUpdate update) {
+        checkState(writeBack == null, "the previous write-back has not finished");
+        writeBack = new WriteBack(dirtyEntries, generation, update);
+        generation = (byte) -generation;
         dirtyEntries = new ArrayList<>();
         dirtyBytes = 0;
-        return writeBack;
+    }
+
+    /** Encodes entries of about {@code maxBytes} of heap, and returns whether none remains. */
+    public boolean encodeWriteBack(long maxBytes) {
+        return writeBack == null || writeBack.encodeEntries(maxBytes);
+    }
+
+    /** Records that the store has the update of the running write-back, if there is one. */
+    public void finishWriteBack() {
+        if (writeBack != null) {
+            writeBack.unpinEntries();
+            writeBack = null;
+        }
     }
 
     /** Returns the memory of all entries to the cache. */
@@ -59,12 +84,19 @@ public final class StageState {
         cache.addUsedBytes(byteCount);
     }
 
+    void prepareForAccess(StateEntry entry) {
+        if (writeBack != null) {
+            writeBack.encodeIfPending(entry);
+        }
+    }
+
     void onModified(StateEntry entry, int growthBytes) {
-        if (entry.isDirty) {
+        if (entry.dirtyGeneration == generation) {
             dirtyBytes += growthBytes;
             return;
         }
-        entry.isDirty = true;
+        checkState(entry.dirtyGeneration == StateEntry.CLEAN, "an entry was modified before its write-back encoded it");
+        entry.dirtyGeneration = generation;
         entry.pin();
         dirtyEntries.add(entry);
         dirtyBytes += entry.accountedBytes;

@@ -12,6 +12,8 @@ public abstract class StateEntry {
     /** The entry, its key array, and its slots in the hash table and the queues, with 8-byte references. */
     private static final int OVERHEAD_BYTES = 120;
 
+    static final byte CLEAN = 0;
+
     final StateTable<?> table;
     final long fingerprint;
     private final byte[] key;
@@ -19,7 +21,9 @@ public abstract class StateEntry {
     @Nullable
     StateEntry nextInBucket;
 
-    boolean isDirty;
+    /** Names the {@link WriteBack} that must encode this entry, or is {@link #CLEAN}. */
+    byte dirtyGeneration;
+
     boolean isReferenced;
     boolean isQueuedForEviction;
     int pinCount;

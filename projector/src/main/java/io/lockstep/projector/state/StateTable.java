@@ -51,6 +51,7 @@ public final class StateTable<E extends StateEntry> {
             return load(key);
         }
         entry.isReferenced = true;
+        state.prepareForAccess(entry);
         return entry;
     }
 

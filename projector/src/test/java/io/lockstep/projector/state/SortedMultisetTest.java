@@ -55,11 +55,11 @@ class SortedMultisetTest {
     }
 
     static void writeBack(StageState state, StateStore store) {
-        WriteBack entries = state.startWriteBack();
         StoreUpdate update = new StoreUpdate();
-        entries.encodeInto(update, Long.MAX_VALUE);
+        state.startWriteBack(update);
+        state.encodeWriteBack(Long.MAX_VALUE);
         update.applyTo(store);
-        entries.onWritten();
+        state.finishWriteBack();
     }
 
     private static Map.@Nullable Entry<Integer, Long> toEntry(SortedMultiset.@Nullable Cursor cursor) {

@@ -9,6 +9,7 @@ import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,37 @@ class StateTableTest {
         updateRecoveredTable(budget);
         assertThat(budget.missCount()).isGreaterThan(KEY_COUNT);
         assertThat(budget.usedBytes()).isLessThanOrEqualTo(1 << 20);
+    }
+
+    @Test
+    void aWriteBackStoresTheValuesAtItsStartWhileEntriesKeepChanging() {
+        var state = new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, true);
+        StateTable<Counter> table = state.createTable(Counter::new);
+        for (int key = 0; key < KEY_COUNT; key++) {
+            checkAndSetCount(table, key, key % 3);
+        }
+        long[] countsAtStart = expectedCounts.clone();
+        var update = new StoreUpdate();
+        Random random = new Random(1);
+
+        state.startWriteBack(update);
+        while (!state.encodeWriteBack(1)) {
+            checkAndSetCount(table, random.nextInt(expectedCounts.length), random.nextInt(9));
+        }
+        update.applyTo(store);
+        state.finishWriteBack();
+
+        assertThat(readStoredCounts()).isEqualTo(countsAtStart);
+        SortedMultisetTest.writeBack(state, store);
+        assertThat(readStoredCounts()).isEqualTo(expectedCounts).isNotEqualTo(countsAtStart);
+    }
+
+    private long[] readStoredCounts() {
+        StateTable<Counter> table = new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, true)
+                .createTable(Counter::new);
+        return IntStream.range(0, expectedCounts.length)
+                .mapToLong(key -> table.get(Ints.toByteArray(key)).count)
+                .toArray();
     }
 
     private void updateRecoveredTable(CacheBudget budget) {
