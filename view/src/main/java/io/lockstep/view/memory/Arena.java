@@ -162,6 +162,9 @@ public final class Arena {
             RegionCache regions = getRegions((handles[i] & IS_BULK) != 0);
             regions.free(getAddress(handles[i]) - HEADER_BYTES, getRegionSize(getLength(handles[i])));
         }
+        long spareBytes = sharingThresholdBytes - getAllocatedBytes();
+        compactRegions.evictExcess(spareBytes);
+        bulkRegions.evictExcess(spareBytes);
     }
 
     private long createHandle(Pool pool, int length) {

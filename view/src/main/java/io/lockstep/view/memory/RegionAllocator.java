@@ -79,7 +79,8 @@ final class RegionAllocator {
         return region;
     }
 
-    void free(long region) {
+    /** Returns the size of {@code region}. */
+    int free(long region) {
         int header = NativeMemory.getInt(region);
         checkState((header & IS_FREE) == 0, "region %s is already free", region);
         int size = getSize(region);
@@ -101,6 +102,7 @@ final class RegionAllocator {
         } else {
             addFreeRegion(start, size);
         }
+        return header & -ALIGNMENT;
     }
 
     private long takeFreeRegion(int size) {
