@@ -1,20 +1,22 @@
 package io.lockstep.controller.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,12 +28,14 @@ final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
     private static final Set<Role> COMPARED_ROLES = Set.of(Role.SHARD, Role.PROJECTOR, Role.VIEW);
     private static final long MIN_SLOW_DELAY_NANOS = MILLISECONDS.toNanos(3);
-    private static final int SLOW_FACTOR = 3;
+
+    /** The slowest healthy machines reach 3 to 5, and moving their work cost more than it gained. */
+    private static final int SLOW_FACTOR = 6;
 
     /** A slow node looks healthy once its work has moved, so its worst delay is remembered for about this long. */
     private static final double DECAY_NANOS = SECONDS.toNanos(60);
 
-    private final Map<Integer, Long> peakDelayNanosByNodeId = new HashMap<>();
+    private final Map<Integer, Long> peakDelayNanosBySlowNodeId = new HashMap<>();
     private final MetadataEditor metadata;
     private final NodeTracker nodes;
 
@@ -41,45 +45,52 @@ final class SlowNodeDetector {
     }
 
     void updateNodes(long elapsedNanos) {
-        List<ClusterNode> upNodes = metadata.current().nodes().values().stream()
-                .filter(ClusterNode::isUp)
-                .toList();
         double decay = Math.exp(-elapsedNanos / DECAY_NANOS);
-        peakDelayNanosByNodeId.keySet().retainAll(Set.copyOf(Lists.transform(upNodes, ClusterNode::nodeId)));
-        peakDelayNanosByNodeId.replaceAll((_, nanos) -> (long) (nanos * decay));
-        Map<Set<Role>, List<ClusterNode>> nodesByRoles = new LinkedHashMap<>();
-        for (ClusterNode node : upNodes) {
-            NodeStatus status = nodes.findStatus(node.nodeId());
-            if (status != null) {
-                peakDelayNanosByNodeId.merge(node.nodeId(), status.loopDelayNanos(), Math::max);
-                nodesByRoles
-                        .computeIfAbsent(Sets.filter(COMPARED_ROLES, node::hasRole), _ -> new ArrayList<>())
-                        .add(node);
-            }
-        }
-        nodesByRoles.values().forEach(this::compareNodes);
+        peakDelayNanosBySlowNodeId
+                .keySet()
+                .retainAll(Maps.filterValues(metadata.current().nodes(), ClusterNode::slow)
+                        .keySet());
+        peakDelayNanosBySlowNodeId.replaceAll((_, nanos) -> (long) (nanos * decay));
+        metadata.current().nodes().values().stream()
+                .filter(node -> node.isUp() && nodes.findStatus(node.nodeId()) != null)
+                .collect(Collectors.groupingBy(
+                        node -> Sets.filter(COMPARED_ROLES, node::hasRole), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .forEach(this::compareNodes);
     }
 
     private void compareNodes(List<ClusterNode> peers) {
-        long[] delays =
-                peers.stream().mapToLong(this::getPeakDelayNanos).sorted().toArray();
+        long[] delays = peers.stream().mapToLong(this::getDelayNanos).sorted().toArray();
         // Two thirds of the nodes are at least as fast as the reference, and so remain to take the work.
-        long thresholdNanos = Math.max(MIN_SLOW_DELAY_NANOS, SLOW_FACTOR * delays[(delays.length - 1) * 2 / 3]);
-        for (ClusterNode node : peers) {
-            boolean isSlow = getPeakDelayNanos(node) > (node.slow() ? thresholdNanos / 2 : thresholdNanos);
-            if (isSlow != node.slow()) {
-                LOG.info(
-                        "Node {} is {}: its event loop delay is {} us, and the threshold {} us",
-                        node.nodeId(),
-                        isSlow ? "slow" : "no longer slow",
-                        NANOSECONDS.toMicros(getPeakDelayNanos(node)),
-                        NANOSECONDS.toMicros(thresholdNanos));
-                metadata.putNode(node.withSlow(isSlow));
-            }
+        int referenceIndex = (delays.length - 1) * 2 / 3;
+        long thresholdNanos = Math.max(MIN_SLOW_DELAY_NANOS, SLOW_FACTOR * delays[referenceIndex]);
+        List<ClusterNode> slowNodes = peers.stream()
+                .filter(node -> getPeakDelayNanos(node) > (node.slow() ? thresholdNanos / 2 : thresholdNanos))
+                .sorted(Comparator.comparingLong(this::getPeakDelayNanos).reversed())
+                .limit(delays.length - 1L - referenceIndex)
+                .toList();
+        slowNodes.forEach(node -> peakDelayNanosBySlowNodeId.put(node.nodeId(), getPeakDelayNanos(node)));
+        Set<Integer> slowIds = Set.copyOf(Lists.transform(slowNodes, ClusterNode::nodeId));
+        peers.forEach(node -> markNode(node, slowIds.contains(node.nodeId()), thresholdNanos));
+    }
+
+    private void markNode(ClusterNode node, boolean isSlow, long thresholdNanos) {
+        if (isSlow != node.slow()) {
+            LOG.info(
+                    "Node {} is {}: its event loop delay is {} us, and the threshold {} us",
+                    node.nodeId(),
+                    isSlow ? "slow" : "no longer slow",
+                    NANOSECONDS.toMicros(getDelayNanos(node)),
+                    NANOSECONDS.toMicros(thresholdNanos));
+            metadata.putNode(node.withSlow(isSlow));
         }
     }
 
+    private long getDelayNanos(ClusterNode node) {
+        return requireNonNull(nodes.findStatus(node.nodeId())).loopDelayNanos();
+    }
+
     private long getPeakDelayNanos(ClusterNode node) {
-        return peakDelayNanosByNodeId.getOrDefault(node.nodeId(), 0L);
+        return Math.max(getDelayNanos(node), peakDelayNanosBySlowNodeId.getOrDefault(node.nodeId(), 0L));
     }
 }
