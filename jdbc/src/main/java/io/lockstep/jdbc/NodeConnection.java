@@ -73,7 +73,7 @@ final class NodeConnection {
     /** Adds the token that the server last reported to the driver's token. */
     void collectToken() throws SQLException {
         String text = connection.getParameterStatus("lockstep.token");
-        if (!Objects.equals(text, reportedText)) {
+        if (applicationToken == null || !Objects.equals(text, reportedText)) {
             SessionToken reported = SessionToken.decode(text);
             reportedText = text;
             seenToken = seenToken.merge(reported);
