@@ -26,6 +26,7 @@ public final class PgConnection implements ConnectionHandler {
 
     private static final Logger LOG = LoggerFactory.getLogger(PgConnection.class);
     private static final int MAX_STARTUP_MESSAGE_BYTES = 10_000;
+    private static final int SYNC_MESSAGE_BYTES = 5;
     /** The limit for authenticating, and for transmitting one large message. */
     private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
     /** A blocked connection still reads this far ahead, to notice a disconnect. */
@@ -81,7 +82,12 @@ public final class PgConnection implements ConnectionHandler {
 
     public void resume() {
         isSuspended = false;
-        dispatchAndFlush();
+        if (isDispatching || input.size() <= SYNC_MESSAGE_BYTES) {
+            dispatchAndFlush();
+        } else {
+            // The results of the next pipelined requests may be in the same peer frame, and can then share one write.
+            loop.execute(this::dispatchAndFlush);
+        }
     }
 
     /** Shows {@code visitor} the Bind messages that have arrived, as long as only executions lie between them. */

@@ -10,7 +10,9 @@ import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +55,42 @@ class ViewRoutingTest {
         assertThat(views.read(0, requestPage(cut)).failure()).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
         assertThat(views.read(0, requestPage(0)).cut()).isEqualTo(cut - 1);
         assertThat(views.read(GATEWAY_NODE_ID, requestPage(0)).cut()).isEqualTo(cut - 1);
+    }
+
+    @Test
+    void refusesForwardedReadsOnlyWhileTheyAreManyAndSlow() {
+        ReadRequest continuation = ReadRequest.ofPartition(0, views.model.getLatestCut());
+        assertThat(findRefusal(2000, requestPage(0))).isEmpty();
+
+        simulation.network().setConditions(new NetworkConditions(Duration.ofMillis(90), 0, 0, 0, Duration.ZERO));
+
+        assertThat(findRefusal(500, requestPage(0))).isEmpty();
+        assertThat(findRefusal(2000, requestPage(0))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(findRefusal(2000, continuation)).isEmpty();
+        assertThat(findRefusal(500, requestPage(0))).isEmpty();
+    }
+
+    /** Returns the SQLSTATE that refuses {@code request} behind other reads, which must all succeed, or "". */
+    private String findRefusal(int runningReadCount, ReadRequest request) {
+        List<Object> outcomes = new ArrayList<>();
+        String sqlState = views.call(GATEWAY_NODE_ID, (client, onResult) -> {
+            PreparedRead read = client.prepare(ViewModel.SHAPE);
+            for (int offset = 1; offset <= runningReadCount; offset++) {
+                read.read(
+                        new ReadRequest(0, new byte[0], null, false, offset, 1, 0, false),
+                        SECONDS.toNanos(5),
+                        SimulatedViews.createCallback(outcomes::add));
+            }
+            try {
+                read.tryRead(request, new ByteWriter());
+                onResult.accept("");
+            } catch (SqlException refusal) {
+                onResult.accept(refusal.error().sqlState());
+            }
+        });
+        simulation.runUntil(() -> outcomes.size() == runningReadCount, SimulatedViews.TIMEOUT);
+        assertThat(outcomes).hasOnlyElementsOfType(Page.class);
+        return sqlState;
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.AccessPath;
@@ -23,6 +24,7 @@ import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,12 @@ public final class PageRead {
         CompletableFuture<Page> earlyPage = readAhead != null && !isLatest && Futures.hasSucceeded(coverage)
                 ? readAhead.takePage(this, parameters, formats)
                 : null;
+        if (earlyPage != null
+                && Futures.hasSucceeded(earlyPage)
+                && earlyPage.resultNow().next() == null) {
+            session.output().writeBytes(earlyPage.resultNow().rows());
+            return completeWithPage(session, earlyPage.resultNow());
+        }
         if (earlyPage != null) {
             return session.cancellation()
                     .awaitCompletion(earlyPage)
@@ -102,10 +110,21 @@ public final class PageRead {
     Cancellable readAtCut(Session session, Object[] parameters, FormatCodes formats, long cut, ReadCallback callback) {
         IndexAccess index = getAccess(session);
         ReadRequest request = index == null ? null : createRequest(session, index, parameters, cut, true);
-        return index == null || request == null
-                ? null
-                : prepareRead(session, index, formats)
-                        .read(request, session.settings().waitTimeoutNanos(), callback);
+        if (index == null || request == null) {
+            return null;
+        }
+        PreparedRead read = prepareRead(session, index, formats);
+        // The end of the output serves as scratch space, since the rows are not due yet.
+        ByteWriter output = session.output();
+        int offset = output.size();
+        Page page = read.tryRead(request, output);
+        if (page == null) {
+            return read.read(request, session.settings().waitTimeoutNanos(), callback);
+        }
+        byte[] rows = Arrays.copyOfRange(output.array(), offset, output.size());
+        output.setSize(offset);
+        callback.onPage(new Page(page.cut(), page.rowCount(), rows, page.next()));
+        return Cancellable.NONE;
     }
 
     private static CompletableFuture<Void> readRange(
@@ -119,10 +138,14 @@ public final class PageRead {
         }
         Page page = read.tryRead(request, session.output());
         if (page != null && page.next() == null) {
-            session.token().addReadCut(page.cut());
-            return complete(session, page.rowCount());
+            return completeWithPage(session, page);
         }
         return new Pager(session, read, request).run(page);
+    }
+
+    private static CompletableFuture<Void> completeWithPage(Session session, Page page) {
+        session.token().addReadCut(page.cut());
+        return complete(session, page.rowCount());
     }
 
     static CompletableFuture<Void> complete(Session session, long rowCount) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadAhead {
     private static final int MAX_READ_COUNT = 32;
     /** A client may bind a statement without executing it. Its result must not answer a much later request. */
-    private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(200);
+    private static final long MAX_IDLE_NANOS = MILLISECONDS.toNanos(200);
 
     private record PendingRead(
             PageRead statement,
@@ -33,13 +33,13 @@ public final class ReadAhead {
     private final Session session;
     private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
     private final long cut;
-    private final long startNanos;
+    private long lastProgressNanos;
     private boolean isInUse;
 
     public ReadAhead(Session session) {
         this.session = session;
         this.cut = session.token().minimumCut();
-        this.startNanos = session.lane().loop().nowNanos();
+        this.lastProgressNanos = session.lane().loop().nowNanos();
     }
 
     /** Starts a read, and returns false if it and those after it have to wait for their turn. */
@@ -66,9 +66,14 @@ public final class ReadAhead {
                 && next.formats.equals(formats)
                 && Arrays.deepEquals(next.parameters, parameters)
                 && session.token().minimumCut() <= cut
-                && session.lane().loop().nowNanos() - startNanos < MAX_AGE_NANOS) {
+                && session.lane().loop().nowNanos() - lastProgressNanos < MAX_IDLE_NANOS) {
             isInUse = true;
-            return reads.removeFirst().page;
+            reads.removeFirst();
+            // Waiting for a slow replica is not idle time: repeating the later reads would multiply its load.
+            return next.page.isDone()
+                    ? next.page
+                    : next.page.whenComplete(
+                            (_, _) -> lastProgressNanos = session.lane().loop().nowNanos());
         }
         isInUse = false;
         reads.forEach(read -> read.request.cancel());

@@ -10,7 +10,8 @@ public interface PreparedRead {
      * Answers on this thread if that needs no waiting, disk or network, and appends the rows to {@code output}.
      *
      * @return null, with {@code output} unchanged, if the caller must use {@link #read}
-     * @throws SqlException if a row in the range has an expression error; {@code output} is unchanged
+     * @throws SqlException if a row in the range has an expression error, or if forwarding is overloaded;
+     *     {@code output} is unchanged
      */
     @Nullable
     Page tryRead(ReadRequest request, ByteWriter output);

@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,6 +79,33 @@ class LaggingReplicaSimulationTest {
                         .toArray(String[]::new));
 
         assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(5));
+    }
+
+    @Test
+    void pipelinedReadsOfSlowReplicasShareARoundTrip() {
+        startCluster(/* viewPartitions= */ 2, /* viewReplicas= */ 1);
+        executeSql(0, "CREATE INDEX ON prices (id)");
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            if (sender.nodeId() != 4 || destination.nodeId() != 3) {
+                return message;
+            }
+            simulation.schedule(
+                    MILLISECONDS.toNanos(300), () -> simulation.network().deliver(sender, destination, message));
+            return null;
+        });
+        List<Integer> ids =
+                IntStream.range(0, 24).mapToObj(index -> index % ITEM_COUNT).toList();
+        List<SqlClient.Response> responses = new ArrayList<>();
+
+        new SqlClient(cluster, 3)
+                .execute(
+                        Lists.transform(ids, id -> new SqlClient.Statement("SELECT * FROM prices WHERE id = $1", id)),
+                        /* isSimpleQuery= */ false,
+                        SqlClient.NO_TIMEOUT,
+                        responses::add);
+        simulation.runUntil(() -> !responses.isEmpty(), Duration.ofMillis(700));
+
+        assertThat(responses.getFirst().results()).isEqualTo(Lists.transform(ids, id -> List.of(id + ",0")));
     }
 
     private void startCluster(int viewPartitions, int viewReplicas) {

@@ -79,10 +79,18 @@ final class SqlClient implements SimulatedConnection.Client {
 
     /** Sends the statements as one simple query or as one pipeline of prepared statements, at random. */
     void execute(List<Statement> statements, Duration responseTimeout, Consumer<Response> onResponse) {
+        execute(statements, simulation.random().nextBoolean(), responseTimeout, onResponse);
+    }
+
+    void execute(
+            List<Statement> statements,
+            boolean isSimpleQuery,
+            Duration responseTimeout,
+            Consumer<Response> onResponse) {
         checkState(callback == null, "a request is in flight");
         callback = onResponse;
         timeout = simulation.schedule(isClosed() ? 0 : responseTimeout.toNanos(), this::close);
-        if (simulation.random().nextBoolean()) {
+        if (isSimpleQuery) {
             String sql = statements.stream().map(Statement::inlineParameters).collect(Collectors.joining(";"));
             writeMessage('Q', () -> writeStrings(sql));
         } else {

@@ -6,6 +6,10 @@ import io.lockstep.sql.SqlState;
 
 /** The errors that SQL clients see when no replica answers. */
 final class ReadErrors {
+    static final SqlError TOO_MANY_FORWARDED_READS = new SqlError(
+                    SqlState.INSUFFICIENT_RESOURCES, "too many reads are waiting for view replicas on other nodes")
+            .withHint("Retry later, add view nodes, or use a driver that routes reads.");
+
     private ReadErrors() {}
 
     static SqlError create(ViewMessage.Reason reason, String subject, long cut) {

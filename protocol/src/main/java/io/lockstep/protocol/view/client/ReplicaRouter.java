@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.ArrayList;
@@ -30,6 +32,11 @@ final class ReplicaRouter {
     private static final int HEDGE_LATENCY_FACTOR = 4;
     private static final int LATENCY_SMOOTHING = 64;
 
+    /** Slow answers to fewer reads come from a pause, cold code or distance, and not from this loop's own load. */
+    private static final int OVERLOAD_READ_COUNT = 1024;
+
+    private static final long OVERLOAD_LATENCY_NANOS = MILLISECONDS.toNanos(50);
+
     final RpcEndpoint rpc;
     final ClusterView cluster;
     final EventLoop loop;
@@ -38,6 +45,7 @@ final class ReplicaRouter {
     private final Map<Integer, Long> nodeUnavailableDeadlines = new HashMap<>();
     private final Map<Long, Long> lagAcceptanceDeadlines = new HashMap<>();
     private long averageLatencyNanos;
+    private int forwardedReadCount;
 
     ReplicaRouter(RpcEndpoint rpc, ClusterView cluster) {
         this.rpc = rpc;
@@ -92,6 +100,29 @@ final class ReplicaRouter {
 
     void recordLatency(long latencyNanos) {
         averageLatencyNanos += (latencyNanos - averageLatencyNanos) / LATENCY_SMOOTHING;
+    }
+
+    /** Counts the running reads of partitions that have no replica on this node. */
+    void addForwardedReads(int count) {
+        forwardedReadCount += count;
+    }
+
+    /**
+     * Returns whether {@code request} would queue in a peer connection, where it also delays writes and replication. A
+     * read at an exact cut continues work that was already admitted.
+     */
+    boolean shouldRefuse(long dataflowId, ReadRequest request) {
+        if (forwardedReadCount < OVERLOAD_READ_COUNT
+                || averageLatencyNanos < OVERLOAD_LATENCY_NANOS
+                || request.isExactCut()) {
+            return false;
+        }
+        Dataflow dataflow = cluster.metadata().dataflows().get(dataflowId);
+        return dataflow != null && isForwarded(dataflow, request);
+    }
+
+    boolean isForwarded(Dataflow dataflow, ReadRequest request) {
+        return !dataflow.viewNodeIds().get(request.partition()).contains(localNodeId);
     }
 
     void penalize(int nodeId) {

@@ -42,6 +42,7 @@ final class RoutedRead implements Cancellable {
     private Cancellable timer = Cancellable.NONE;
     private boolean acceptsLag;
     private boolean hasBehindReplica;
+    private boolean countsAsForwarded;
 
     private RoutedRead(ReplicaRouter router, ViewQuery query, long timeoutNanos, ReadCallback callback) {
         this.router = router;
@@ -55,6 +56,10 @@ final class RoutedRead implements Cancellable {
     static Cancellable start(ReplicaRouter router, ViewQuery query, long timeoutNanos, ReadCallback callback) {
         var read = new RoutedRead(router, query, timeoutNanos, callback);
         Dataflow dataflow = read.findDataflow();
+        if (dataflow != null && router.isForwarded(dataflow, query.request())) {
+            read.countsAsForwarded = true;
+            router.addForwardedReads(1);
+        }
         if (dataflow == null || !read.trySend(dataflow)) {
             read.timer = router.loop.schedule(0, read::advance);
         }
@@ -63,6 +68,10 @@ final class RoutedRead implements Cancellable {
 
     @Override
     public void cancel() {
+        if (countsAsForwarded) {
+            countsAsForwarded = false;
+            router.addForwardedReads(-1);
+        }
         timer.cancel();
         callsByNodeId.values().forEach(Cancellable::cancel);
     }

@@ -17,6 +17,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.SqlException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,9 @@ public final class RoutingViewClient implements ViewClient {
             if (shared != null) {
                 output.writeBytes(shared.rows());
                 return new Page(shared.cut(), shared.rowCount(), new byte[0], null);
+            }
+            if (router.shouldRefuse(dataflowId, request)) {
+                throw new SqlException(ReadErrors.TOO_MANY_FORWARDED_READS);
             }
             return router.acceptsLag(dataflowId) ? localRead.tryRead(request, true, output) : null;
         }
