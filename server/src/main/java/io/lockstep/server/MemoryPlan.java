@@ -16,6 +16,9 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** G1's pauses exceed the latency limits, but ZGC stalls in a small, full heap; see journal/tail-latency.md. */
     private static final long MIN_ZGC_PROCESS_BYTES = 6L << 30;
+    /** What survives one young collection is mostly a cache entry, which further ones would only copy again. */
+    private static final String TENURING_OPTION = "-XX:MaxTenuringThreshold=1";
+
     /** Otherwise malloc keeps over 100 MB that RocksDB and the compiler have freed, which a small node cannot spare. */
     private static final String TRIM_OPTION = "-XX:TrimNativeHeapInterval=2000";
 
@@ -72,7 +75,9 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
     public List<String> toJvmOptions() {
         long heapMebibytes = shares().heapBytes() >> 20;
         List<String> options = new ArrayList<>(
-                usesZgc() ? List.of("-XX:+UseZGC") : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", TRIM_OPTION));
+                usesZgc()
+                        ? List.of("-XX:+UseZGC", TENURING_OPTION)
+                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", TRIM_OPTION));
         Collections.addAll(
                 options, "-Xms" + heapMebibytes + "m", "-Xmx" + heapMebibytes + "m", "-XX:+ExitOnOutOfMemoryError");
         return options;

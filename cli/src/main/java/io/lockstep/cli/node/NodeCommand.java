@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import com.sun.management.OperatingSystemMXBean;
 import io.lockstep.gateway.Gateway;
@@ -44,13 +43,6 @@ import picocli.CommandLine.Option;
                 "An option such as --data-dir can also be set as LOCKSTEP_DATA_DIR, or as data-dir in the configuration file.",
         defaultValueProvider = NodeDefaults.class)
 public final class NodeCommand implements Callable<Integer> {
-    private static final List<String> JVM_OPTIONS = List.of(
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:+IgnoreUnrecognizedVMOptions",
-            "-XX:+UseTransparentHugePages",
-            "-XX:+PerfDisableSharedMem",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-Dio.netty.leakDetection.level=disabled");
 
     @Option(names = "--config", paramLabel = "FILE", description = "A file of key=value lines.")
     @Nullable
@@ -183,10 +175,7 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         MemoryPlan memory = new MemoryPlan(memoryBytes != null ? memoryBytes : getMachineMemoryBytes() * 8 / 10, roles);
         if (printsJvmOptions) {
-            System.out.println(String.join(
-                    " ",
-                    Iterables.concat(
-                            JVM_OPTIONS, memory.toJvmOptions(), List.of("-XX:ActiveProcessorCount=" + loopCount))));
+            System.out.println(String.join(" ", JvmOptions.listOptions(memory, loopCount)));
         } else {
             NodeProcess.run(createConfig(memory));
         }
