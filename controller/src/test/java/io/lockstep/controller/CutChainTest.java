@@ -47,7 +47,7 @@ class CutChainTest {
     void cutRateIsLimitedUnderLoadAndDropsWhileViewsLag() {
         ControllerCluster cluster = new ControllerCluster(2, 3);
         cluster.createView("v", Plans.scanTable(cluster.createTable("t")));
-        assertThat(countCutsInLoadedSecond(cluster)).isBetween(150L, 220L);
+        assertThat(countCutsInLoadedSecond(cluster)).isBetween(250L, 360L);
 
         cluster.maxAppliedCut = cluster.getLatestCut().number();
         countCutsInLoadedSecond(cluster);
@@ -56,7 +56,7 @@ class CutChainTest {
 
         cluster.maxAppliedCut = Long.MAX_VALUE;
         countCutsInLoadedSecond(cluster);
-        assertThat(countCutsInLoadedSecond(cluster)).isBetween(150L, 220L);
+        assertThat(countCutsInLoadedSecond(cluster)).isBetween(250L, 360L);
     }
 
     private static long countCutsInLoadedSecond(ControllerCluster cluster) {

@@ -27,6 +27,10 @@ public record ClusterMetadata(
         List<GroupPlacement> shards,
         Map<Long, Dataflow> dataflows,
         Cut retainedCut) {
+    /** So few nodes exchange few messages per cut. See journal/tail-latency.md. */
+    private static final int MINIMAL_CLUSTER_NODE_COUNT = 3;
+
+    private static final long MINIMAL_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(3);
     private static final long SMALL_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
     private static final long LARGE_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
     private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250);
@@ -36,6 +40,9 @@ public record ClusterMetadata(
 
     /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */
     public long getDefaultCutIntervalNanos() {
+        if (nodes.size() <= MINIMAL_CLUSTER_NODE_COUNT) {
+            return MINIMAL_CLUSTER_CUT_INTERVAL_NANOS;
+        }
         return scaleCutIntervalNanos(Math.max(
                 LARGE_CLUSTER_CUT_INTERVAL_NANOS,
                 settings.projectorPartitions() * CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION));

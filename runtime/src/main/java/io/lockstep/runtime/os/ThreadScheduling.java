@@ -29,13 +29,14 @@ public final class ThreadScheduling {
     /** A thread with a shorter slice preempts others when it wakes up; 0 is the default slice. */
     private record Policy(String namePrefix, int niceness, long sliceMicros) {}
 
-    // Niceness 8 gets a seventh of a contended core and 10 a tenth, so nothing starves.
+    // Niceness 8 gets a seventh of a contended core and 13 a twentieth, about what one storage thread needs at
+    // saturation.
     private static final List<Policy> POLICIES = List.of(
             new Policy("blocking-", 0, 100),
             new Policy(LOOP_NAME_PREFIX, 0, 500),
             new Policy("ZWorker", 8, 0),
-            new Policy("background-", 10, 0),
-            new Policy("rocksdb:", 10, 0));
+            new Policy("background-", 13, 0),
+            new Policy("rocksdb:", 13, 0));
     /** The number of sched_setattr, which older C libraries do not wrap, by architecture. */
     private static final Map<String, Long> SET_ATTRIBUTES_CALLS = Map.of("amd64", 314L, "aarch64", 274L);
 

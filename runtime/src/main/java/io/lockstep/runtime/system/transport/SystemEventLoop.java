@@ -1,6 +1,6 @@
 package io.lockstep.runtime.system.transport;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,7 +32,7 @@ public final class SystemEventLoop implements EventLoop {
     private static final int ROUNDS_BEFORE_LOW_PRIORITY = 3;
 
     /** No further round starts after this long, because then the tasks are a backlog rather than one message. */
-    private static final long MAX_ROUNDS_NANOS = MICROSECONDS.toNanos(300);
+    private static final long MAX_ROUNDS_NANOS = MILLISECONDS.toNanos(1);
 
     private final Thread thread;
     private final ManualIoEventLoop io;
