@@ -32,7 +32,8 @@ keep the first. Small corrections such as that of `quote_ident` have none, since
 PostgreSQL rolls back `TRUNCATE t; INSERT INTO t ...` when the insert fails. Lockstep had committed the `TRUNCATE` and sent a warning.
 
 Treating every query string as a block would have refused ordinary set-up scripts, which create tables and write under several
-keys. Now only DDL that discards data waits for the end of the string. Other DDL still commits at once, with the writes before it.
+keys. Deferring only the DDL that discards data kept the rows, but refused that very script with 25001. Such DDL is now
+[provisional](provisional-ddl.md).
 
 ## Reads inside writes
 

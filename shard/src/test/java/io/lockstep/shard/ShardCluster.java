@@ -30,6 +30,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.Command;
@@ -129,7 +130,11 @@ final class ShardCluster {
     }
 
     void applyDdl(String sql) {
-        catalog = catalog.apply(((Command.Ddl) analyze(sql)).change());
+        applyChange(((Command.Ddl) analyze(sql)).change());
+    }
+
+    void applyChange(CatalogChange change) {
+        catalog = catalog.apply(change);
         view.publishMetadata(createMetadata());
     }
 

@@ -10,12 +10,15 @@ import io.lockstep.protocol.shard.ChangeSubscription;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.simulation.SimulatedNode.StorageImage;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.storage.StorageException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +101,19 @@ class ShardRecoveryTest {
         public void delete(String name) {
             delegate.delete(name);
         }
+    }
+
+    @Test
+    void keepsProvisionallyDroppedTableUntilConfirmed() {
+        int tableId = cluster.getStorageId("counters");
+        TableLock lock = new TableLock(new UUID(0, 1), 0, 0, List.of(), null);
+        cluster.applyChange(new CatalogChange.Provisional(lock, true, new CatalogChange.Drop(tableId)));
+        simulation.runFor(Duration.ofSeconds(140));
+        assertThat(cluster.scan(cluster.awaitCut(), tableId)).hasSize(1);
+
+        cluster.applyChange(new CatalogChange.ConfirmProvisional(lock.ownerId()));
+        simulation.runFor(Duration.ofSeconds(140));
+        assertThatThrownBy(() -> cluster.scan(cluster.awaitCut(), tableId)).hasMessageContaining("snapshot too old");
     }
 
     @Test

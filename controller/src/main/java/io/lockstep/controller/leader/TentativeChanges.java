@@ -89,9 +89,14 @@ final class TentativeChanges {
 
     void releaseOrphanedTableLocks() {
         for (TableLock lock : draft.metadata().catalog().tableLocks()) {
-            if (sessions.isOrphaned(new LedgerRecord.Session(lock.nodeId(), lock.incarnation(), 0))) {
+            CatalogChange release = lock.undo() == null
+                    ? new CatalogChange.UnlockTables(lock.ownerId())
+                    : new CatalogChange.RevertProvisional(lock.ownerId());
+            if (sessions.isOrphaned(new LedgerRecord.Session(lock.nodeId(), lock.incarnation(), 0))
+                    && draft.ledger().list(LedgerRecord.Build.class).stream()
+                            .noneMatch(build -> release.equals(build.change()))) {
                 try {
-                    builds.startChange(createRequestId(), new CatalogChange.UnlockTables(lock.ownerId()), null);
+                    builds.startChange(createRequestId(), release, null);
                 } catch (SqlException e) {
                     LOG.warn("Cannot release the table locks of node {} yet: {}", lock.nodeId(), e.getMessage());
                 }

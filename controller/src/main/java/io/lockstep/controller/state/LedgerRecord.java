@@ -5,6 +5,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Table;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,13 @@ public sealed interface LedgerRecord {
     }
 
     /** A schema change, with request id {@code key}, whose new constraints {@code owner} is still checking. */
-    record TentativeChange(UUID key, Session owner, Catalog before, Catalog after) implements LedgerRecord {}
+    record TentativeChange(UUID key, Session owner, Catalog before, Catalog after) implements LedgerRecord {
+        public boolean altersTable(int tableId) {
+            Table original = before.findTable(tableId);
+            Table changed = after.findTable(tableId);
+            return original != null && changed != null && original.revision() != changed.revision();
+        }
+    }
 
     /** The next unused value of the sequence with id {@code key}, or of {@link #DATAFLOW_IDS}. */
     record Counter(Integer key, long nextValue) implements LedgerRecord {

@@ -25,6 +25,7 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.system.SystemCatalog;
@@ -103,6 +104,13 @@ public final class SystemViews {
     /** Encodes the catalog for import and backup. Only an administrator gets the users and their verifiers. */
     private static CompletableFuture<List<Object[]>> exportCatalog(Session session) {
         Catalog catalog = session.transaction().getCatalog();
+        // A backup must not lack a table that a rollback then restores.
+        TableLock conflict = session.transaction()
+                .tableLocks()
+                .findConflict(session.lane().cluster().metadata().catalog(), lock -> lock.undo() != null);
+        if (conflict != null) {
+            return session.transaction().tableLocks().awaitRelease(conflict).thenCompose(_ -> exportCatalog(session));
+        }
         List<User> users = session.hasPrivilege(Privilege.ADMIN) ? catalog.users() : List.of();
         byte[] definition = Codec.of(Catalog.class)
                 .encode(new Catalog(

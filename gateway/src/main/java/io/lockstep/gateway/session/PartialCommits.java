@@ -1,8 +1,12 @@
 package io.lockstep.gateway.session;
 
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the failure of an operation that commits in several parts. */
@@ -19,6 +23,13 @@ public final class PartialCommits {
     /** Returns the earlier of two errors, unless the later one reports an unknown outcome. */
     public static SqlError chooseError(@Nullable SqlError earlier, SqlError later) {
         return earlier == null || later.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN) ? later : earlier;
+    }
+
+    /** Runs {@code step}, whose failure then states that {@code committedPart} stays committed. */
+    static CompletableFuture<Void> runAfter(String committedPart, Supplier<CompletableFuture<Void>> step) {
+        return Futures.call(step).exceptionally(failure -> {
+            throw new SqlException(describe(Futures.toSqlError(failure), committedPart));
+        });
     }
 
     /** Returns {@code error} extended by the statement that {@code committedPart} stays committed. */

@@ -20,13 +20,14 @@ import java.util.stream.Stream;
 /**
  * The DDL of a transaction block. It is applied to a private catalog, and published as one change at COMMIT. A
  * statement that needs the rows of a changed relation publishes it earlier, which is allowed only if a rollback can
- * compensate for it.
+ * compensate for it, or revert it as a {@link ProvisionalChanges provisional change}.
  */
 public final class SchemaChanges {
     private record Step(CatalogChange change, List<Validation> validations, Catalog before, Catalog after) {}
 
     private final Session session;
     private final TableLocks tableLocks;
+    private final ProvisionalChanges provisionalChanges;
     private final List<Step> steps = new ArrayList<>();
     /** Undoes each early publication, given the catalog at that time. The latest comes first. */
     private final Deque<Function<Catalog, CatalogChange>> compensations = new ArrayDeque<>();
@@ -34,7 +35,8 @@ public final class SchemaChanges {
     private int publishedCount;
     private boolean followsRowChanges;
 
-    SchemaChanges(Session session, TableLocks tableLocks) {
+    SchemaChanges(Session session, TableLocks tableLocks, ProvisionalChanges provisionalChanges) {
+        this.provisionalChanges = provisionalChanges;
         this.tableLocks = tableLocks;
         this.session = session;
     }
@@ -47,16 +49,13 @@ public final class SchemaChanges {
 
     /** Publishes the changes so far, ahead of COMMIT. */
     public CompletableFuture<Void> publishEarly() {
-        Transaction transaction = session.transaction();
-        if (!transaction.isInBlock() && session.settings().isPerKey()) {
-            return transaction.commitWritesEarly().thenCompose(_ -> publish()).thenRun(transaction::recordSchemaCommit);
-        }
         Catalog before = steps.get(publishedCount).before;
         Catalog after = getLocalCatalog();
-        if (!CatalogUndo.isReversible(before, after)) {
+        boolean isProvisional = provisionalChanges.isActive() || CatalogUndo.discardsData(before, after);
+        if (!isReversible(isProvisional)) {
             throw new SqlException(
                             SqlState.ACTIVE_SQL_TRANSACTION,
-                            "cannot access a changed relation after DROP, TRUNCATE or a type change in the same transaction")
+                            "cannot access a changed relation after dropping a view, index, sequence or constraint, or changing a type or user, in the same transaction")
                     .withHint("Run COMMIT after the schema change.");
         }
         // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
@@ -70,9 +69,20 @@ public final class SchemaChanges {
         }
         CompletableFuture<Void> earlierWrites =
                 abortsRowChanges ? session.transaction().commitWritesEarly() : Futures.DONE;
+        if (isProvisional) {
+            return earlierWrites.thenCompose(_ -> publishWith(List.of(), true));
+        }
         return earlierWrites
-                .thenCompose(_ -> publishWith(tableLocks.createLockChanges(before, after)))
+                .thenCompose(_ -> publishWith(tableLocks.createLockChanges(before, after), false))
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
+    }
+
+    /** Returns whether a rollback could undo the unpublished changes. */
+    private boolean isReversible(boolean isProvisional) {
+        Catalog before = steps.get(publishedCount).before;
+        return isProvisional
+                ? before.users().equals(getLocalCatalog().users())
+                : CatalogUndo.isReversible(before, getLocalCatalog());
     }
 
     /** Returns whether publishing invalidates a plan that the open shard transactions have run. */
@@ -108,13 +118,13 @@ public final class SchemaChanges {
         if (!hasUnpublishedChanges()) {
             return commitRows.get();
         }
-        boolean isReversible = CatalogUndo.isReversible(steps.get(publishedCount).before, getLocalCatalog());
+        boolean isReversible = isReversible(provisionalChanges.isActive());
         if (followsRowChanges && (!isReversible || changesUsedTable())) {
             // The checks see the transaction's own rows, so only a concurrent write can fail them later.
             return Futures.forEach(listValidations(), Validation::checkRows)
                     .thenCompose(_ -> commitRows.get())
                     .thenRun(compensations::clear)
-                    .thenCompose(_ -> runAfterPartialCommit(this::publish, "the transaction's row changes"));
+                    .thenCompose(_ -> PartialCommits.runAfter("the transaction's row changes", this::publish));
         }
 
         return session.transaction()
@@ -123,7 +133,7 @@ public final class SchemaChanges {
                         ? publishEarly().thenCompose(_ -> commitRows.get())
                         : publish()
                                 .thenCompose(
-                                        _ -> runAfterPartialCommit(commitRows, "the transaction's schema changes")));
+                                        _ -> PartialCommits.runAfter("the transaction's schema changes", commitRows)));
     }
 
     /** Keeps the published changes, because rows may have been committed under them. */
@@ -162,10 +172,10 @@ public final class SchemaChanges {
     }
 
     CompletableFuture<Void> publish() {
-        return publishWith(List.of());
+        return publishWith(List.of(), provisionalChanges.isActive());
     }
 
-    private CompletableFuture<Void> publishWith(List<CatalogChange> lockChanges) {
+    private CompletableFuture<Void> publishWith(List<CatalogChange> lockChanges, boolean isProvisional) {
         List<Step> batch = List.copyOf(steps.subList(publishedCount, steps.size()));
         if (batch.isEmpty()) {
             return Futures.DONE;
@@ -174,8 +184,11 @@ public final class SchemaChanges {
         CatalogChange change =
                 new CatalogChange.Batch(Stream.concat(batch.stream().map(Step::change), lockChanges.stream())
                         .toList());
-        return SchemaPublisher.publish(session, change, batch.getFirst().before, listValidations())
-                .thenRun(() -> publishedCount += batch.size());
+        Catalog base = batch.getFirst().before;
+        CompletableFuture<Void> publication = isProvisional
+                ? provisionalChanges.publish(change, base, listValidations())
+                : SchemaPublisher.publish(session, change, base, listValidations());
+        return publication.thenRun(() -> publishedCount += batch.size());
     }
 
     private List<Validation> listValidations() {
@@ -183,12 +196,5 @@ public final class SchemaChanges {
                 .skip(publishedCount)
                 .flatMap(step -> step.validations.stream())
                 .toList();
-    }
-
-    private static CompletableFuture<Void> runAfterPartialCommit(
-            Supplier<CompletableFuture<Void>> step, String committedPart) {
-        return Futures.call(step).exceptionally(failure -> {
-            throw new SqlException(PartialCommits.describe(Futures.toSqlError(failure), committedPart));
-        });
     }
 }

@@ -56,11 +56,14 @@ public final class ShardCall {
     }
 
     CompletableFuture<Void> replan(Session session) {
-        return session.awaitCatalogAfter(catalogVersion).thenAccept(catalog -> {
-            catalogVersion = catalog.version();
-            statement = new ShardStatement(
-                    requireNonNull(replanner).replan(catalog), statement.parameters(), statement.rows());
-        });
+        return session.transaction()
+                .tableLocks()
+                .awaitWritableCatalog(catalogVersion, requireNonNull(replanner))
+                .thenAccept(catalog -> {
+                    catalogVersion = catalog.version();
+                    statement = new ShardStatement(
+                            requireNonNull(replanner).replan(catalog), statement.parameters(), statement.rows());
+                });
     }
 
     long estimateBytes() {

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Table;
@@ -12,15 +14,56 @@ import io.lockstep.sql.catalog.TableLock;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link TableLock}s of one transaction. */
-final class TableLocks {
+/** The {@link TableLock}s of one transaction, and its waits for those of others. */
+public final class TableLocks {
     private final Session session;
     private @Nullable UUID ownerId;
+    private boolean needsRelease;
 
     TableLocks(Session session) {
         this.session = session;
+    }
+
+    /** Returns a lock in {@code catalog} that another transaction holds and that matches {@code isConflicting}. */
+    public @Nullable TableLock findConflict(Catalog catalog, Predicate<TableLock> isConflicting) {
+        return catalog.tableLocks().stream()
+                .filter(lock -> !lock.ownerId().equals(ownerId) && isConflicting.test(lock))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Waits for the end of the transaction that holds {@code lock}. */
+    public CompletableFuture<Void> awaitRelease(TableLock lock) {
+        String reason = "an open transaction on node " + lock.nodeId()
+                + " has created, altered, truncated or dropped this table or a related one";
+        if (session.transaction().isolation().getHeldSnapshot() != null) {
+            // The catalog of a held cut keeps the lock forever.
+            throw new SqlException(SqlState.SERIALIZATION_FAILURE, reason).withHint("Retry the transaction.");
+        }
+        return session.awaitCut(
+                        _ -> findConflict(
+                                        session.lane().cluster().metadata().catalog(),
+                                        held -> held.ownerId().equals(lock.ownerId()))
+                                == null,
+                        _ -> reason)
+                .thenRun(() -> session.token()
+                        .addCut(session.lane().cluster().latestCut().number()));
+    }
+
+    /** Returns a catalog after {@code staleVersion} in which no other transaction locks the table of {@code write}. */
+    public CompletableFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write) {
+        return session.awaitCatalogAfter(staleVersion).thenCompose(catalog -> {
+            session.transaction().provisionalChanges().checkInEffect(catalog);
+            TableLock conflict = findConflict(
+                    catalog,
+                    lock -> lock.tableIds().contains(write.replan(catalog).tableId()));
+            return conflict == null
+                    ? CompletableFuture.completedFuture(catalog)
+                    : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write));
+        });
     }
 
     /** Returns the changes that lock the tables which are new, or have new columns, in {@code after}. */
@@ -34,6 +77,11 @@ final class TableLocks {
         if (tableIds.isEmpty()) {
             return List.of();
         }
+        needsRelease = true;
+        return List.of(new CatalogChange.LockTables(createLock(tableIds)));
+    }
+
+    TableLock createLock(List<Integer> tableIds) {
         Lane lane = session.lane();
         if (ownerId == null) {
             ownerId = new UUID(
@@ -42,33 +90,26 @@ final class TableLocks {
         int nodeId = lane.runtime().nodeId();
         long incarnation =
                 requireNonNull(lane.cluster().metadata().nodes().get(nodeId)).incarnation();
-        return List.of(new CatalogChange.LockTables(new TableLock(ownerId, nodeId, incarnation, tableIds)));
+        return new TableLock(ownerId, nodeId, incarnation, tableIds, null);
     }
 
-    boolean isLockedByOther(Catalog catalog, int tableId) {
-        return catalog.tableLocks().stream()
-                .anyMatch(lock ->
-                        !lock.ownerId().equals(ownerId) && lock.tableIds().contains(tableId));
-    }
-
-    /** Never fails: after an error it retries in the background. */
+    /** Never fails. */
     CompletableFuture<Void> releaseAll() {
-        UUID releasedId = ownerId;
-        if (releasedId == null) {
-            return Futures.DONE;
-        }
+        UUID releasedId = needsRelease ? ownerId : null;
         ownerId = null;
-        CompletableFuture<Void> firstReply = new CompletableFuture<>();
-        sendRelease(releasedId, firstReply);
-        return firstReply;
+        needsRelease = false;
+        return releasedId == null ? Futures.DONE : sendRelease(new CatalogChange.UnlockTables(releasedId));
     }
 
-    private void sendRelease(UUID releasedId, CompletableFuture<Void> firstReply) {
-        session.lane()
-                .controller()
-                .changeCatalog(new CatalogChange.UnlockTables(releasedId), _ -> firstReply.complete(null), _ -> {
-                    session.lane().loop().schedule(SECONDS.toNanos(1), () -> sendRelease(releasedId, firstReply));
-                    firstReply.complete(null);
-                });
+    /** Completes with the first reply to {@code release}. Never fails: after an error it retries in the background. */
+    CompletableFuture<Void> sendRelease(CatalogChange release) {
+        CompletableFuture<Void> reply = new CompletableFuture<>();
+        session.lane().controller().changeCatalog(release, _ -> reply.complete(null), _ -> {
+            session.lane().loop().schedule(SECONDS.toNanos(1), () -> {
+                var _ = sendRelease(release);
+            });
+            reply.complete(null);
+        });
+        return reply;
     }
 }

@@ -8,7 +8,6 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.ByteKey;
@@ -28,6 +27,7 @@ public final class Transaction {
     private final Session session;
     private final TransactionIsolation isolation;
     private final TableLocks tableLocks;
+    private final ProvisionalChanges provisionalChanges;
     private final SavepointStack savepoints = new SavepointStack();
     private Runnable finishListener = () -> {};
     private boolean isInBlock;
@@ -45,6 +45,7 @@ public final class Transaction {
         this.session = session;
         this.isolation = new TransactionIsolation(session, this);
         this.tableLocks = new TableLocks(session);
+        this.provisionalChanges = new ProvisionalChanges(session, tableLocks);
     }
 
     public TransactionIsolation isolation() {
@@ -74,7 +75,7 @@ public final class Transaction {
     }
 
     public boolean hasAccessedRows() {
-        return isolation.hasReadWithoutLock() || hasLocked() || schemaChanges != null;
+        return isolation.hasReadWithoutLock() || hasLocked() || schemaChanges != null || provisionalChanges.isActive();
     }
 
     boolean hasLocked() {
@@ -104,20 +105,17 @@ public final class Transaction {
 
     public SchemaChanges getSchemaChanges() {
         if (schemaChanges == null) {
-            schemaChanges = new SchemaChanges(session, tableLocks);
+            schemaChanges = new SchemaChanges(session, tableLocks, provisionalChanges);
         }
         return schemaChanges;
     }
 
-    /** Returns whether another open transaction has created the table, or added columns to it, in {@code catalog}. */
-    public boolean isTableLockedByOther(Catalog catalog, int tableId) {
-        return !catalog.tableLocks().isEmpty() && tableLocks.isLockedByOther(catalog, tableId);
+    public TableLocks tableLocks() {
+        return tableLocks;
     }
 
-    public CompletableFuture<Void> awaitTableUnlocked(Table table) {
-        return session.awaitCut(
-                _ -> !isTableLockedByOther(session.lane().cluster().metadata().catalog(), table.id()),
-                _ -> "an open transaction has created or altered table \"" + table.name() + "\"");
+    public ProvisionalChanges provisionalChanges() {
+        return provisionalChanges;
     }
 
     public void begin(TransactionModes modes) {
@@ -184,6 +182,12 @@ public final class Transaction {
 
     /** Commits the writes so far and continues, before an operation that cannot be part of them. */
     public CompletableFuture<Void> commitWritesEarly() {
+        if (provisionalChanges.hasDependentWrites()) {
+            throw new SqlException(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "this statement commits rows early, but they depend on a DROP or TRUNCATE that can still be rolled back")
+                    .withHint("Run COMMIT after the DROP or TRUNCATE.");
+        }
         savepoints.clear();
         return writes == null ? Futures.DONE : commitWrites(writes).thenRun(this::recordEarlyCommit);
     }
@@ -191,14 +195,11 @@ public final class Transaction {
     public CompletableFuture<Void> commit() {
         ShardTransactions committedWrites = writes;
         SchemaChanges committedChanges = schemaChanges;
-        if (committedWrites == null && committedChanges == null) {
+        if (committedWrites == null && committedChanges == null && !provisionalChanges.isActive()) {
             return finish(true);
         }
-        CompletableFuture<Void> outcome = committedChanges == null
-                ? commitWrites(requireNonNull(committedWrites))
-                : committedWrites == null
-                        ? Futures.call(committedChanges::publish)
-                        : committedChanges.commitWith(() -> commitWrites(committedWrites));
+        CompletableFuture<Void> outcome =
+                provisionalChanges.isActive() ? Futures.call(this::commitAndConfirm) : commitRowsAndSchema();
         return outcome.whenComplete((_, failure) -> {
                     if (failure != null) {
                         // A failed COMMIT ends the block. If a statement before it failed, the client skips the COMMIT.
@@ -220,14 +221,21 @@ public final class Transaction {
         if (hasCommittedSchema) {
             session.sendWarning(
                     SqlState.WARNING,
-                    "the preceding schema changes stay committed, because they ran outside a transaction block");
+                    (provisionalChanges.isActive() ? "up to the first DROP TABLE, DROP COLUMN or TRUNCATE, " : "")
+                            + "the preceding schema changes stay committed, because they ran outside a transaction block");
         }
         if (hasCommittedEarly) {
             session.sendWarning(
                     SqlState.WARNING,
-                    "rows of this transaction stay committed, because a bulk write or a schema change committed them early");
+                    "rows of this transaction stay committed, because a bulk write or a schema change committed them early"
+                            + (provisionalChanges.isActive()
+                                    ? ", except in the tables that this rollback drops or restores"
+                                    : ""));
         }
-        return schemaChanges == null ? finish(false) : schemaChanges.rollBack().thenCompose(_ -> finish(false));
+        return provisionalChanges
+                .revert()
+                .thenCompose(_ -> schemaChanges == null ? Futures.DONE : schemaChanges.rollBack())
+                .thenCompose(_ -> finish(false));
     }
 
     /** Handles the failure of a statement. Locks are released at once, unless a savepoint can resume the block. */
@@ -282,7 +290,38 @@ public final class Transaction {
         }
     }
 
+    private CompletableFuture<Void> commitRowsAndSchema() {
+        ShardTransactions rows = writes;
+        if (rows == null) {
+            return schemaChanges == null ? Futures.DONE : Futures.call(schemaChanges::publish);
+        }
+        return schemaChanges == null ? commitWrites(rows) : schemaChanges.commitWith(() -> commitWrites(rows));
+    }
+
+    /** Confirms the provisional changes last, so that old rows are discarded only once the new ones have committed. */
+    private CompletableFuture<Void> commitAndConfirm() {
+        provisionalChanges.checkInEffect(session.lane().cluster().metadata().catalog());
+        boolean hasRowChanges = writes != null;
+        return commitRowsAndSchema()
+                .thenCompose(_ -> hasRowChanges
+                        ? PartialCommits.runAfter("the transaction's row changes", this::confirmProvisionalChanges)
+                        : confirmProvisionalChanges());
+    }
+
+    private CompletableFuture<Void> confirmProvisionalChanges() {
+        // Even a confirmation that fails may take effect, and a compensation would then drop the only remaining table.
+        if (schemaChanges != null) {
+            schemaChanges.discardCompensations();
+        }
+        return provisionalChanges.confirm();
+    }
+
     private CompletableFuture<Void> commitWrites(ShardTransactions committed) {
+        if (provisionalChanges.hasDependentWrites()) {
+            return flush().thenCompose(_ -> confirmProvisionalChanges())
+                    .thenCompose(_ ->
+                            PartialCommits.runAfter("the transaction's schema changes", () -> commitWrites(committed)));
+        }
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().writes();
         long startNanos = meter.start(session.lane().loop());

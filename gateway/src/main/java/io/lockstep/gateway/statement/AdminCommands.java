@@ -40,14 +40,14 @@ final class AdminCommands {
         List<SchemaPublisher.Validation> validations =
                 Lists.transform(ddl.rowChecks(), check -> () -> checkRows(session, check));
         Transaction transaction = session.transaction();
-        // Rows must survive a later statement's failure, so even outside a block their removal waits for the commit.
-        if (transaction.isInBlock()
-                || transaction.hasUnpublishedSchema()
-                || (transaction.mayContinue()
-                        && !session.settings().isPerKey()
-                        && CatalogUndo.discardsData(catalog, catalog.apply(change)))) {
+        if (transaction.isInBlock()) {
             transaction.getSchemaChanges().add(catalog, change, validations);
             return Futures.DONE;
+        }
+        if (isProvisional(transaction, catalog, change)) {
+            return transaction
+                    .commitWritesEarly()
+                    .thenCompose(_ -> transaction.provisionalChanges().publish(change, null, validations));
         }
         return transaction
                 .commitWritesEarly()
@@ -93,6 +93,13 @@ final class AdminCommands {
         return session.call((onDone, onError) -> session.lane()
                 .controller()
                 .alterSystem(setting.name(), setting.value(), () -> onDone.accept(null), onError));
+    }
+
+    /** Rows must survive the failure of a later statement, so their removal is provisional, and so is all DDL after it. */
+    private static boolean isProvisional(Transaction transaction, Catalog catalog, CatalogChange change) {
+        return transaction.provisionalChanges().isActive()
+                ? catalog.apply(change).users().equals(catalog.users())
+                : transaction.mayContinue() && CatalogUndo.discardsData(catalog, catalog.apply(change));
     }
 
     private static CompletableFuture<Void> checkRows(Session session, Command.RowCheck check) {

@@ -13,15 +13,18 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.catalog.UndoRecord;
+import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
+import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
 import java.util.List;
@@ -124,21 +127,39 @@ final class CompiledStatement {
 
     /** Returns whether {@code other} has the same definition of everything that the statement reads and writes. */
     boolean accessesSameRelationsIn(Catalog other) {
+        return listAccessPlans().stream().allMatch(plan -> scansSameRelationsIn(other, plan));
+    }
+
+    /** Returns whether the statement writes a table of {@code lock}, or reads one that its owner is still filling. */
+    boolean conflictsWith(TableLock lock) {
+        WritePlan writePlan = findWritePlan();
+        UndoRecord undo = lock.undo();
+        List<Integer> unreadableIds = undo == null
+                ? List.of()
+                : catalog.tables().stream()
+                        .filter(undo::discardsRows)
+                        .map(Table::id)
+                        .toList();
+        return (writePlan != null && lock.tableIds().contains(writePlan.tableId()))
+                || listAccessPlans().stream().anyMatch(plan -> UndoValidator.scansAny(catalog, plan, unreadableIds));
+    }
+
+    @Nullable
+    WritePlan findWritePlan() {
         Command.Write change = findWrite(command());
-        List<Plan> plans = change == null
+        return change == null ? null : change.plan();
+    }
+
+    /** Returns plans that scan everything that the statement reads and writes. */
+    private List<Plan> listAccessPlans() {
+        Command.Write change = findWrite(command());
+        return change == null
                 ? List.of(requireNonNull(findQuery(command())).plan())
                 : List.of(
                         Plans.scanTable(catalog.getTable(change.plan().tableId())),
                         new Plan.Project(
                                 Objects.requireNonNullElse(change.source(), Plans.SINGLE_ROW),
                                 change.computedParameters()));
-        return plans.stream().allMatch(plan -> scansSameRelationsIn(other, plan));
-    }
-
-    /** Returns the id of the table that the statement writes, or {@link CatalogObject#UNASSIGNED_ID}. */
-    int getWrittenTableId() {
-        Command.Write change = findWrite(command());
-        return change == null ? CatalogObject.UNASSIGNED_ID : change.plan().tableId();
     }
 
     private boolean scansSameRelationsIn(Catalog other, Plan plan) {

@@ -17,12 +17,14 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.SessionCommand;
+import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
@@ -116,11 +118,12 @@ public final class StatementExecutor {
 
     /** Runs the statement, and starts it again if its plan is stale or its cut expires before it has had any effect. */
     private CompletableFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
-        int writtenTableId = statement.getWrittenTableId();
-        if (transaction.isTableLockedByOther(statement.catalog(), writtenTableId)) {
-            return transaction
-                    .awaitTableUnlocked(statement.catalog().getTable(writtenTableId))
-                    .thenCompose(_ -> start(portal, rowLimit));
+        if (!statement.catalog().tableLocks().isEmpty()
+                || transaction.provisionalChanges().isActive()) {
+            TableLock conflict = checkTableLocks(statement);
+            if (conflict != null) {
+                return transaction.tableLocks().awaitRelease(conflict).thenCompose(_ -> start(portal, rowLimit));
+            }
         }
         long progress = session.progress();
         CompletableFuture<Void> outcome = dispatch(statement, portal, rowLimit);
@@ -128,6 +131,17 @@ public final class StatementExecutor {
             return outcome;
         }
         return outcome.exceptionallyCompose(failure -> {
+            if (statement.command() instanceof Command.Ddl && Futures.isError(failure, TableLock.CONFLICT)) {
+                return session.awaitCut(
+                                _ -> session.lane()
+                                                .cluster()
+                                                .metadata()
+                                                .catalog()
+                                                .version()
+                                        > statement.catalog().version(),
+                                _ -> TableLock.CONFLICT.message())
+                        .thenCompose(_ -> start(portal, rowLimit));
+            }
             boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
             if (session.progress() != progress || !(isStale || canRetryAtNewerCut(statement, failure))) {
                 return outcome;
@@ -137,6 +151,19 @@ public final class StatementExecutor {
                     isStale ? session.awaitCatalogAfter(statement.catalog().version()) : advancePastExpiredCut();
             return readiness.thenCompose(_ -> start(portal, rowLimit));
         });
+    }
+
+    /** Returns the lock of another transaction for which {@code statement} has to wait, if there is one. */
+    private @Nullable TableLock checkTableLocks(CompiledStatement statement) {
+        if (!statement.accessesRows()) {
+            return null;
+        }
+        transaction.provisionalChanges().checkInEffect(statement.catalog());
+        WritePlan write = statement.findWritePlan();
+        if (write != null) {
+            transaction.provisionalChanges().recordWrite(statement.catalog(), write);
+        }
+        return transaction.tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }
 
     /** The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. */

@@ -155,10 +155,13 @@ final class BulkWriter {
     }
 
     private CompletableFuture<Void> replan(long staleVersion) {
-        return session.awaitCatalogAfter(staleVersion).thenAccept(catalog -> {
-            plan = write.replan(catalog);
-            catalogVersion = catalog.version();
-        });
+        return session.transaction()
+                .tableLocks()
+                .awaitWritableCatalog(staleVersion, write)
+                .thenAccept(catalog -> {
+                    plan = write.replan(catalog);
+                    catalogVersion = catalog.version();
+                });
     }
 
     private void completeBatch(Batch batch, @Nullable SqlError failure) {

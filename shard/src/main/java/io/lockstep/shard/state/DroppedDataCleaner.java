@@ -46,7 +46,7 @@ public final class DroppedDataCleaner {
             return;
         }
         Set<Integer> liveIds = new HashSet<>();
-        for (Table table : catalog.tables()) {
+        for (Table table : catalog.listRetained(Catalog::tables)) {
             liveIds.add(table.storageId());
             table.localIndexes().forEach(index -> liveIds.add(index.id()));
         }

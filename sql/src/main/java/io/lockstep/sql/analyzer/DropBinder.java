@@ -130,7 +130,8 @@ final class DropBinder {
                 .collect(Collectors.toCollection(ArrayList::new));
         for (int i = 0; i < tableIds.size(); i++) {
             Table parent = catalog.getTable(tableIds.get(i));
-            ModificationBinder.rejectIfReferencedAcrossShards(catalog, parent, "TRUNCATE");
+            ModificationBinder.rejectIfReferencedAcrossShards(
+                    catalog, parent, "TRUNCATE", "Drop both tables and create them again");
             for (Table child : catalog.tables()) {
                 if (!tableIds.contains(child.id())
                         && child.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parent.id())) {

@@ -68,20 +68,20 @@ final class ModificationBinder {
     static BoundCommand bindDelete(Analysis analysis, Statement.Delete delete) {
         ModificationBinder binder =
                 new ModificationBinder(analysis, delete.target(), delete.using(), delete.where(), List.of());
-        rejectIfReferencedAcrossShards(analysis.getCatalog(), binder.table, "DELETE");
+        rejectIfReferencedAcrossShards(
+                analysis.getCatalog(), binder.table, "DELETE", "Mark the rows as deleted in a column");
         return binder.bind();
     }
 
     /** Rows that other shards may reference are never removed, so that a reference is checked only when it is written. */
-    static void rejectIfReferencedAcrossShards(Catalog catalog, Table parent, String operation) {
+    static void rejectIfReferencedAcrossShards(Catalog catalog, Table parent, String operation, String alternative) {
         for (Table child : catalog.tables()) {
             for (ForeignKey key : child.foreignKeys()) {
                 if (key.parentTableId() == parent.id() && !key.isLocal(child)) {
                     throw SqlException.unsupported(
                                     "%s on table \"%s\", which table \"%s\" references across shard keys,"
                                             .formatted(operation, parent.name(), child.name()))
-                            .withHint(
-                                    "Mark the rows as deleted in a column, or drop constraint \"" + key.name() + "\".");
+                            .withHint(alternative + ", or drop constraint \"" + key.name() + "\".");
                 }
             }
         }

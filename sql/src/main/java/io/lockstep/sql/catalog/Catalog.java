@@ -8,6 +8,9 @@ import io.lockstep.sql.plan.ResultColumn;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,24 @@ public record Catalog(
     /** Returns this version with the ids from {@code nextId} to {@code nextId + count - 1} marked as used. */
     public Catalog reserveIds(int count) {
         return new Catalog(version, nextId + count, tables, views, indexes, sequences, users, tableLocks);
+    }
+
+    /** Returns the lock with the provisional changes of the transaction {@code ownerId}. */
+    public @Nullable TableLock findProvisionalLock(UUID ownerId) {
+        return tableLocks.stream()
+                .filter(lock -> lock.undo() != null && lock.ownerId().equals(ownerId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Lists the objects of {@code kind} whose data must be kept: the current ones, and those that a rollback restores. */
+    public <T> List<T> listRetained(Function<Catalog, List<T>> kind) {
+        List<T> objects = new ArrayList<>(kind.apply(this));
+        tableLocks.stream()
+                .map(TableLock::undo)
+                .filter(Objects::nonNull)
+                .forEach(undo -> objects.addAll(kind.apply(undo.originals())));
+        return objects;
     }
 
     public @Nullable Table findTable(int id) {

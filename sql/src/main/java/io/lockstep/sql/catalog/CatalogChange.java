@@ -1,5 +1,7 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,22 @@ public sealed interface CatalogChange {
     record LockTables(TableLock lock) implements CatalogChange {}
 
     record UnlockTables(UUID ownerId) implements CatalogChange {}
+
+    /**
+     * Applies {@code change} and records its undo in the lock of its transaction, which {@code lock} identifies. Unless
+     * {@code isFirst}, that lock must exist. Changes of users are not undone.
+     */
+    record Provisional(TableLock lock, boolean isFirst, CatalogChange change) implements CatalogChange {
+        public static final SqlError REVERTED = new SqlError(
+                SqlState.SERIALIZATION_FAILURE,
+                "the transaction's schema changes cannot commit, because one of them failed or this node was unreachable");
+    }
+
+    /** Makes the provisional changes of {@code ownerId} permanent. Fails if they have been reverted. */
+    record ConfirmProvisional(UUID ownerId) implements CatalogChange {}
+
+    /** Undoes the provisional changes of {@code ownerId}, if there are any. */
+    record RevertProvisional(UUID ownerId) implements CatalogChange {}
 
     /** Adds the missing users of a backup, and its relations under their saved ids. A table that exists keeps its rows. */
     record Restore(Catalog saved) implements CatalogChange {}

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of a catalog, to which changes are applied. {@link CatalogValidator} checks the outcome. */
 final class CatalogEditor {
@@ -68,10 +69,47 @@ final class CatalogEditor {
                 objects.remove(getUser(name).id());
             case CatalogChange.LockTables(TableLock lock) -> tableLocks.add(lock);
             case CatalogChange.UnlockTables(UUID ownerId) ->
-                tableLocks.removeIf(lock -> lock.ownerId().equals(ownerId));
+                tableLocks.removeIf(
+                        lock -> lock.undo() == null && lock.ownerId().equals(ownerId));
+            case CatalogChange.Provisional provisional -> applyProvisionally(provisional);
+            case CatalogChange.ConfirmProvisional(UUID ownerId) -> {
+                if (removeProvisionalLock(ownerId) == null) {
+                    throw new SqlException(CatalogChange.Provisional.REVERTED);
+                }
+            }
+            case CatalogChange.RevertProvisional(UUID ownerId) -> revertProvisional(ownerId);
             case CatalogChange.Restore(Catalog saved) -> restore(saved);
             case CatalogChange.Batch(List<CatalogChange> changes) -> changes.forEach(this::apply);
         }
+    }
+
+    private void applyProvisionally(CatalogChange.Provisional provisional) {
+        TableLock lock = provisional.isFirst()
+                ? provisional.lock()
+                : removeProvisionalLock(provisional.lock().ownerId());
+        if (lock == null) {
+            throw new SqlException(CatalogChange.Provisional.REVERTED);
+        }
+        Catalog before = build(0);
+        apply(provisional.change());
+        tableLocks.add(lock.extend(before, build(0)));
+    }
+
+    private void revertProvisional(UUID ownerId) {
+        TableLock lock = removeProvisionalLock(ownerId);
+        UndoRecord undo = lock == null ? null : lock.undo();
+        if (undo != null) {
+            undo.changedIds().forEach(objects::remove);
+            CatalogUndo.listObjects(undo.originals()).forEach(this::put);
+            // A new revision invalidates the plans and the ALTER TABLE statements that were bound meanwhile.
+            undo.originals().tables().forEach(table -> putTable(table.id(), table.storageId(), table, List.of()));
+        }
+    }
+
+    private @Nullable TableLock removeProvisionalLock(UUID ownerId) {
+        TableLock lock = build(0).findProvisionalLock(ownerId);
+        tableLocks.remove(lock);
+        return lock;
     }
 
     private void restore(Catalog saved) {
@@ -189,7 +227,7 @@ final class CatalogEditor {
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
     }
 
-    private void put(CatalogObject object) {
+    void put(CatalogObject object) {
         objects.put(object.id(), object);
     }
 

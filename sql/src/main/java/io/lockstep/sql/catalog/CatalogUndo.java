@@ -108,7 +108,7 @@ public final class CatalogUndo {
     }
 
     /** A relaxed constraint cannot be restored, because rows written meanwhile may violate it. */
-    private static boolean keepsConstraints(Table original, Table changed) {
+    static boolean keepsConstraints(Table original, Table changed) {
         return changed.checks().containsAll(original.checks())
                 && changed.foreignKeys().containsAll(original.foreignKeys())
                 && Lists.transform(changed.localIndexes(), Index::id)
@@ -140,12 +140,12 @@ public final class CatalogUndo {
     }
 
     /** Lists owned objects before their owners, whose removal would take them along. */
-    private static List<CatalogObject> listObjects(Catalog catalog) {
+    static List<CatalogObject> listObjects(Catalog catalog) {
         return ImmutableList.copyOf(
                 Iterables.concat(catalog.indexes(), catalog.sequences(), catalog.views(), catalog.tables()));
     }
 
-    private static Table restoreTable(Table original, Table current) {
+    static Table restoreTable(Table original, Table current) {
         List<TableColumn> columns = new ArrayList<>(original.columns());
         current.columns().stream().skip(columns.size()).forEach(added -> columns.add(added.markDropped()));
         return new Table(

@@ -1,10 +1,52 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps other sessions from writing tables that an open transaction has created or added columns to, because its
- * rollback would discard their data. It ends with that transaction, or with the process {@code incarnation} of its node.
+ * Keeps other sessions from writing tables, because the rollback of an open transaction would discard or invalidate their
+ * rows. It ends with that transaction, or with the process {@code incarnation} of its node.
+ *
+ * @param undo what reverts the owner's {@link CatalogChange.Provisional} changes; null if the lock is for new tables or
+ *     columns only
  */
-public record TableLock(UUID ownerId, int nodeId, long incarnation, List<Integer> tableIds) {}
+public record TableLock(
+        UUID ownerId,
+        int nodeId,
+        long incarnation,
+        List<Integer> tableIds,
+        @Nullable UndoRecord undo) {
+    /** Refuses a schema change that conflicts with the provisional changes of another transaction. */
+    public static final SqlError CONFLICT = new SqlError(
+            SqlState.LOCK_NOT_AVAILABLE, "an open transaction has dropped, truncated or altered a related relation");
+
+    /** Returns this lock after its owner has provisionally changed {@code before} to {@code after}. */
+    TableLock extend(Catalog before, Catalog after) {
+        Set<Integer> lockedIds = new TreeSet<>(tableIds);
+        for (int id : UndoRecord.listChangedIds(before, after)) {
+            if (before.findTable(id) != null) {
+                addAncestorIds(before, id, lockedIds);
+            }
+            if (before.findTable(id) != null || after.findTable(id) != null) {
+                lockedIds.add(id);
+            }
+        }
+        UndoRecord extended = Objects.requireNonNullElse(undo, UndoRecord.EMPTY).extend(before, after);
+        return new TableLock(ownerId, nodeId, incarnation, List.copyOf(lockedIds), extended);
+    }
+
+    /** A deletion in an ancestor would not find the rows that an undo restores, and would leave them without a parent. */
+    private static void addAncestorIds(Catalog catalog, int tableId, Set<Integer> ids) {
+        for (ForeignKey key : catalog.getTable(tableId).foreignKeys()) {
+            if (ids.add(key.parentTableId())) {
+                addAncestorIds(catalog, key.parentTableId(), ids);
+            }
+        }
+    }
+}

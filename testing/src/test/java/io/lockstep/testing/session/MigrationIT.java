@@ -3,14 +3,11 @@ package io.lockstep.testing.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Constraints on existing rows, upserts, and transactions that mix schema and row changes. */
 class MigrationIT extends TwoSessionFixture {
@@ -85,28 +82,6 @@ class MigrationIT extends TwoSessionFixture {
 
         assertThat(first.query("SELECT balance, level FROM accounts JOIN unrelated USING (id)"))
                 .isEqualTo("1,2");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"simple", "extended"})
-    void failedQueryStringDiscardsNoRows(String queryMode) throws Exception {
-        try (var session =
-                new SqlSession(DriverManager.getConnection(cluster.getJdbcUrl(0) + "&preferQueryMode=" + queryMode))) {
-            session.execute("CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices VALUES (1, 5)");
-
-            session.assertFails("22012", "DROP TABLE prices; SELECT 1 / 0");
-            session.assertFails("42703", "ALTER TABLE prices DROP cents; CREATE INDEX ON prices (missing)");
-            session.assertFails("25001", "TRUNCATE prices; INSERT INTO prices VALUES (NULL, 6)");
-            assertThat(session.query("TABLE prices")).isEqualTo("1,5");
-
-            session.execute("TRUNCATE prices; COMMIT; INSERT INTO prices VALUES (2, 6)");
-            assertThat(session.query("TABLE prices")).isEqualTo("2,6");
-            session.execute(
-                    "TRUNCATE prices; SET LOCAL lockstep.atomicity = 'per_key'; INSERT INTO prices VALUES (3, 7)");
-            assertThat(session.query("TABLE prices")).isEqualTo("3,7");
-            session.execute("DROP TABLE prices; SELECT 1");
-            session.assertFails("42P01", "TABLE prices");
-        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
@@ -15,6 +16,9 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.catalog.UndoValidator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +65,10 @@ public final class BuildCoordinator {
         if (expectedNextId != null && expectedNextId != catalog.nextId()) {
             throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
         }
-        int idCount = catalog.apply(change).nextId() - catalog.nextId();
+        if (change instanceof CatalogChange.RevertProvisional(UUID ownerId)) {
+            cancelProvisionalBuilds(ownerId);
+        }
+        int idCount = applyChange(catalog, change).nextId() - catalog.nextId();
         metadata.setCatalog(catalog.reserveIds(idCount));
         advanceBuild(new Build(requestId, change, catalog.nextId(), listReplacedIndexIds(change), List.of(), 0));
     }
@@ -180,9 +187,33 @@ public final class BuildCoordinator {
         if (build.change() == null) {
             return catalog.withVersion(catalog.version() + 1);
         }
-        Catalog changed =
-                catalog.reserveIds(build.firstObjectId() - catalog.nextId()).apply(build.change());
+        Catalog changed = applyChange(catalog.reserveIds(build.firstObjectId() - catalog.nextId()), build.change());
         return changed.reserveIds(Math.max(0, catalog.nextId() - changed.nextId()));
+    }
+
+    private Catalog applyChange(Catalog catalog, CatalogChange change) {
+        Catalog changed = catalog.apply(change);
+        UndoValidator.validate(catalog, change, changed);
+        if (change instanceof CatalogChange.Provisional provisional) {
+            // The lock would prevent the removal of a constraint whose check fails.
+            TableLock lock = requireNonNull(
+                    changed.findProvisionalLock(provisional.lock().ownerId()));
+            if (draft.ledger().list(LedgerRecord.TentativeChange.class).stream()
+                    .anyMatch(tentative -> lock.tableIds().stream().anyMatch(tentative::altersTable))) {
+                throw new SqlException(TableLock.CONFLICT);
+            }
+        }
+        return changed;
+    }
+
+    /** A change that its gateway has stopped waiting for must not take effect after the rollback. */
+    private void cancelProvisionalBuilds(UUID ownerId) {
+        for (Build build : draft.ledger().list(Build.class)) {
+            if (build.change() instanceof CatalogChange.Provisional provisional
+                    && provisional.lock().ownerId().equals(ownerId)) {
+                cancel(build.key());
+            }
+        }
     }
 
     private boolean isReady(long dataflowId) {
@@ -225,8 +256,9 @@ public final class BuildCoordinator {
         predecessors.stream()
                 .filter(dataflow -> !keptIndexIds.contains(dataflow.indexId()))
                 .forEach(dataflow -> metadata.putDataflow(dataflow.retireAt(cutNumber)));
-        previous.sequences().stream()
-                .filter(sequence -> catalog.findSequence(sequence.id()) == null)
+        List<Integer> keptSequenceIds = Lists.transform(catalog.listRetained(Catalog::sequences), Sequence::id);
+        previous.listRetained(Catalog::sequences).stream()
+                .filter(sequence -> !keptSequenceIds.contains(sequence.id()))
                 .forEach(sequence -> draft.remove(new LedgerRecord.Counter(sequence.id(), 0)));
         metadata.setCatalog(catalog);
         long shardCatalogVersion = catalog.tables().equals(previous.tables()) ? 0 : catalog.version();

@@ -1,0 +1,140 @@
+package io.lockstep.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.catalog.UndoRecord;
+import io.lockstep.sql.plan.WritePlan;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published DDL of a transaction from its first DROP TABLE, DROP COLUMN or TRUNCATE on. The old relations and their rows
+ * are kept until the commit confirms the changes. A rollback restores them, and so does the controller if this node fails.
+ */
+public final class ProvisionalChanges {
+    private final Session session;
+    private final TableLocks tableLocks;
+    private @Nullable TableLock lock;
+    private boolean hasPublished;
+    /** Whether a change may be in effect although it, or the check of its new constraints, has not succeeded. */
+    private boolean isInDoubt;
+    /** Whether the transaction has written rows that the restored schema might not allow. */
+    private boolean hasDependentWrites;
+
+    ProvisionalChanges(Session session, TableLocks tableLocks) {
+        this.session = session;
+        this.tableLocks = tableLocks;
+    }
+
+    public boolean isActive() {
+        return lock != null;
+    }
+
+    /** Like {@link SchemaPublisher#publish}, but the change lasts only if the transaction commits. */
+    public CompletableFuture<Void> publish(
+            CatalogChange change, @Nullable Catalog base, List<SchemaPublisher.Validation> validations) {
+        checkInEffect(session.lane().cluster().metadata().catalog());
+        return Futures.forEach(validations, SchemaPublisher.Validation::checkRows)
+                .thenCompose(_ -> {
+                    lock = tableLocks.createLock(List.of());
+                    isInDoubt = true;
+                    return SchemaPublisher.publish(
+                            session, new CatalogChange.Provisional(lock, !hasPublished, change), base, List.of());
+                })
+                .whenComplete((_, failure) -> {
+                    hasPublished |= failure == null;
+                    if (failure != null && Futures.isError(failure, TableLock.CONFLICT)) {
+                        isInDoubt = false;
+                        lock = hasPublished ? lock : null;
+                    }
+                })
+                .thenCompose(_ -> Futures.forEach(validations, SchemaPublisher.Validation::checkRows))
+                .thenRun(() -> isInDoubt = false);
+    }
+
+    /** Throws if the changes have failed, or if the controller has reverted them in {@code catalog}. */
+    public void checkInEffect(Catalog catalog) {
+        if (isActive() && (isInDoubt || findLock(catalog) == null)) {
+            throw new SqlException(CatalogChange.Provisional.REVERTED);
+        }
+    }
+
+    /** Records a write under {@code catalog}, which has passed {@link #checkInEffect}. */
+    public void recordWrite(Catalog catalog, WritePlan write) {
+        TableLock held = findLock(catalog);
+        if (held == null) {
+            return;
+        }
+        UndoRecord undo = requireNonNull(held.undo());
+        Table table = catalog.getTable(write.tableId());
+        hasDependentWrites |= undo.restoresConstraints(table)
+                || (removesKeys(table, write)
+                        && ShardPlan.listRelatedTables(catalog, table.id()).stream()
+                                .anyMatch(related ->
+                                        held.tableIds().contains(related.id()) && !undo.discardsRows(related)));
+    }
+
+    /** Returns whether the changes have to be confirmed before the transaction's rows commit. */
+    boolean hasDependentWrites() {
+        return hasDependentWrites;
+    }
+
+    CompletableFuture<Void> confirm() {
+        return lock == null
+                ? Futures.DONE
+                : SchemaPublisher.publish(
+                                session, new CatalogChange.ConfirmProvisional(lock.ownerId()), null, List.of())
+                        .thenRun(this::reset);
+    }
+
+    /** Never fails. */
+    CompletableFuture<Void> revert() {
+        if (lock == null) {
+            return Futures.DONE;
+        }
+        CatalogChange reversal = new CatalogChange.RevertProvisional(lock.ownerId());
+        reset();
+        session.cancellation().reset();
+        return Futures.call(() -> SchemaPublisher.publish(session, reversal, null, List.of()))
+                .exceptionally(failure -> {
+                    session.sendWarning(
+                            SqlState.WARNING,
+                            "the dropped or truncated relations will be restored in the background: "
+                                    + Futures.toSqlError(failure).message());
+                    var _ = tableLocks.sendRelease(reversal);
+                    return null;
+                });
+    }
+
+    private static boolean removesKeys(Table table, WritePlan write) {
+        List<WritePlan.Assignment> assignments = switch (write) {
+            case WritePlan.Update update -> update.assignments();
+            case WritePlan.Insert insert
+            when insert.onConflict() != null -> insert.onConflict().assignments();
+            default -> List.of();
+        };
+        return write instanceof WritePlan.Delete
+                || assignments.stream()
+                        .anyMatch(assignment -> table.primaryKey().contains(assignment.column()));
+    }
+
+    private @Nullable TableLock findLock(Catalog catalog) {
+        return lock == null ? null : catalog.findProvisionalLock(lock.ownerId());
+    }
+
+    private void reset() {
+        lock = null;
+        hasPublished = false;
+        isInDoubt = false;
+        hasDependentWrites = false;
+    }
+}

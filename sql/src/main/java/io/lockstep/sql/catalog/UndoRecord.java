@@ -1,0 +1,67 @@
+package io.lockstep.sql.catalog;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * What reverts the provisional changes of one transaction. While it exists, the shards keep the rows of its tables, and the
+ * controller keeps the counters of its sequences.
+ *
+ * @param changedIds the relations that the changes have created, altered or dropped
+ * @param originals those of them that existed before, as they are to be restored
+ */
+public record UndoRecord(List<Integer> changedIds, Catalog originals) {
+    static final UndoRecord EMPTY = new UndoRecord(List.of(), Catalog.EMPTY);
+
+    /** Returns whether the undo discards all rows of {@code table}, which is new or has been truncated. */
+    public boolean discardsRows(Table table) {
+        Table original = originals.findTable(table.id());
+        return original == null ? changedIds.contains(table.id()) : original.storageId() != table.storageId();
+    }
+
+    /** Returns whether {@code table} accepts rows that the undo would keep, although they violate the restored definition. */
+    public boolean restoresConstraints(Table table) {
+        Table original = originals.findTable(table.id());
+        return original != null
+                && !discardsRows(table)
+                && !(CatalogUndo.keepsConstraints(original, table)
+                        && original.primaryKey().equals(table.primaryKey())
+                        && table.getVisibleColumns().containsAll(original.getVisibleColumns()));
+    }
+
+    /** Returns the record that also reverts the change from {@code before} to {@code after}. */
+    UndoRecord extend(Catalog before, Catalog after) {
+        Set<Integer> ids = new TreeSet<>(changedIds);
+        List<CatalogObject> objects = new ArrayList<>(CatalogUndo.listObjects(originals));
+        for (int id : listChangedIds(before, after)) {
+            CatalogObject original = before.findRelation(id);
+            if (ids.add(id) && original != null) {
+                objects.add(original);
+            }
+        }
+        CatalogEditor editor = new CatalogEditor(Catalog.EMPTY);
+        for (CatalogObject object : objects) {
+            Table current = after.findTable(object.id());
+            editor.put(
+                    object instanceof Table table && current != null
+                            ? CatalogUndo.restoreTable(table, current).withStorageId(table.storageId())
+                            : object);
+        }
+        return new UndoRecord(List.copyOf(ids), editor.build(0));
+    }
+
+    /** Lists the relations that differ between {@code before} and the catalog {@code after} that was derived from it. */
+    static Set<Integer> listChangedIds(Catalog before, Catalog after) {
+        return Sets.symmetricDifference(
+                        ImmutableSet.copyOf(CatalogUndo.listObjects(before)),
+                        ImmutableSet.copyOf(CatalogUndo.listObjects(after)))
+                .stream()
+                .map(CatalogObject::id)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

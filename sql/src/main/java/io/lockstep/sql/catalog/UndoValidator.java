@@ -1,0 +1,61 @@
+package io.lockstep.sql.catalog;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import java.util.List;
+
+/** Refuses the schema changes after which an open transaction could no longer revert its provisional changes. */
+public final class UndoValidator {
+    private UndoValidator() {}
+
+    /** Validates {@code change}, which turned {@code before} into {@code after}. */
+    public static void validate(Catalog before, CatalogChange change, Catalog after) {
+        if (change instanceof CatalogChange.RevertProvisional) {
+            return;
+        }
+        for (TableLock lock : after.tableLocks()) {
+            UndoRecord undo = lock.undo();
+            if (undo == null) {
+                continue;
+            }
+            boolean isOwner = change instanceof CatalogChange.Provisional provisional
+                    && provisional.lock().ownerId().equals(lock.ownerId());
+            if (!isOwner
+                    && UndoRecord.listChangedIds(before, after).stream()
+                            .anyMatch(id -> lock.tableIds().contains(id) || dependsOn(after, id, undo.changedIds()))) {
+                throw new SqlException(TableLock.CONFLICT);
+            }
+            try {
+                var _ = after.apply(new CatalogChange.RevertProvisional(lock.ownerId()));
+            } catch (SqlException e) {
+                throw isOwner
+                        ? new SqlException(
+                                        SqlState.ACTIVE_SQL_TRANSACTION,
+                                        "the transaction could not be rolled back after this schema change")
+                                .withDetail(e.error().message())
+                                .withHint("Run COMMIT before it.")
+                        : new SqlException(TableLock.CONFLICT);
+            }
+        }
+    }
+
+    /** Returns whether the relation {@code id} is one of {@code ids}, or a view or index that is computed from one. */
+    private static boolean dependsOn(Catalog catalog, int id, List<Integer> ids) {
+        View view = catalog.findView(id);
+        Index index = catalog.findIndex(id);
+        return ids.contains(id)
+                || (index != null && dependsOn(catalog, index.relationId(), ids))
+                || (view != null && scansAny(catalog, view.plan(), ids));
+    }
+
+    /** Returns whether {@code plan} reads one of the relations {@code ids}, directly or through views. */
+    public static boolean scansAny(Catalog catalog, Plan plan, List<Integer> ids) {
+        return Plans.getScans(plan).stream().anyMatch(scan -> switch (scan) {
+            case Plan.TableScan table -> ids.contains(table.table().id());
+            case Plan.ViewScan view -> dependsOn(catalog, view.viewId(), ids);
+            case Plan.SystemScan _ -> false;
+        });
+    }
+}
