@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class SkewTest {
     @Test
     void slowNodeLosesItsLeadershipsUntilItHasRecovered() {
-        ControllerCluster cluster = new ControllerCluster(1, 3);
+        ControllerCluster cluster = warmUp(new ControllerCluster(1, 3));
         int slowId = cluster.getLeaderId();
 
         runWithSlowNodes(cluster, List.of(slowId));
@@ -30,8 +30,32 @@ class SkewTest {
     }
 
     @Test
-    void neitherOnePauseNorACommonOverloadMakesANodeSlow() {
+    void slowNodeKeepsItsOnlyShardIfEveryOtherNodeLeadsOne() {
+        ControllerCluster cluster = warmUp(new ControllerCluster(
+                5, 3, new ClusterSettings(3, 3, 1, 1, 1, 1, 300), _ -> ControllerCluster.ALL_ROLES));
+
+        runWithSlowNodes(cluster, List.of(1));
+
+        assertThat(listSlowNodeIds(cluster)).containsExactly(1);
+        assertThat(cluster.countLedShards(1)).isEqualTo(1);
+    }
+
+    @Test
+    void busyLeaderOfDedicatedControllersIsNotSlow() {
+        ControllerCluster cluster = warmUp(startDedicatedNodes());
+
+        runWithSlowNodes(cluster, List.of(cluster.getLeaderId()));
+
+        assertThat(listSlowNodeIds(cluster)).isEmpty();
+    }
+
+    @Test
+    void warmUpOnePauseAndCommonOverloadMakeNoNodeSlow() {
         ControllerCluster cluster = new ControllerCluster(2, 3);
+        runWithSlowNodes(cluster, List.of(1));
+        assertThat(listSlowNodeIds(cluster)).isEmpty();
+
+        warmUp(cluster);
         cluster.simulation.node(1).pauseFor(Duration.ofSeconds(2));
         cluster.simulation.runFor(Duration.ofSeconds(4));
         assertThat(listSlowNodeIds(cluster)).isEmpty();
@@ -42,8 +66,7 @@ class SkewTest {
 
     @Test
     void shardOfALostLeaderMovesToTheNodeThatLeadsNone() {
-        ControllerCluster cluster = new ControllerCluster(
-                3, 6, new ClusterSettings(2, 3, 1, 1, 1, 1, 300), id -> List.of(id < 3 ? Role.CONTROLLER : Role.SHARD));
+        ControllerCluster cluster = startDedicatedNodes();
         for (int round = 0; round < 6; round++) {
             cluster.simulation.runFor(Duration.ofSeconds(3));
             int lostId = cluster.getMetadata().shards().get(round % 2).leaderId();
@@ -83,6 +106,16 @@ class SkewTest {
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(getViewLayout(cluster)).isEqualTo(initial);
+    }
+
+    private static ControllerCluster warmUp(ControllerCluster cluster) {
+        cluster.simulation.runFor(Duration.ofSeconds(61));
+        return cluster;
+    }
+
+    private static ControllerCluster startDedicatedNodes() {
+        return new ControllerCluster(
+                3, 6, new ClusterSettings(2, 3, 1, 1, 1, 1, 300), id -> List.of(id < 3 ? Role.CONTROLLER : Role.SHARD));
     }
 
     private static ControllerCluster startPartitionedViews() {

@@ -26,7 +26,12 @@ import org.slf4j.LoggerFactory;
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+    /** Nodes without these roles have no comparable load: one controller leads, and clients choose the gateways. */
     private static final Set<Role> COMPARED_ROLES = Set.of(Role.SHARD, Role.PROJECTOR, Role.VIEW);
+
+    /** A new process is slow until its code is compiled, which needs the work that a mark would take away. */
+    private static final long WARM_UP_NANOS = SECONDS.toNanos(60);
+
     private static final long MIN_SLOW_DELAY_NANOS = MILLISECONDS.toNanos(3);
 
     /** The slowest healthy machines reach 3 to 5, and moving their work cost more than it gained. */
@@ -36,6 +41,7 @@ final class SlowNodeDetector {
     private static final double DECAY_NANOS = SECONDS.toNanos(60);
 
     private final Map<Integer, Long> peakDelayNanosBySlowNodeId = new HashMap<>();
+    private final Map<Integer, Long> remainingWarmUpNanosByNodeId = new HashMap<>();
     private final MetadataEditor metadata;
     private final NodeTracker nodes;
 
@@ -51,12 +57,30 @@ final class SlowNodeDetector {
                 .retainAll(Maps.filterValues(metadata.current().nodes(), ClusterNode::slow)
                         .keySet());
         peakDelayNanosBySlowNodeId.replaceAll((_, nanos) -> (long) (nanos * decay));
+        advanceWarmUps(elapsedNanos);
         metadata.current().nodes().values().stream()
-                .filter(node -> node.isUp() && nodes.findStatus(node.nodeId()) != null)
+                .filter(this::isComparable)
                 .collect(Collectors.groupingBy(
                         node -> Sets.filter(COMPARED_ROLES, node::hasRole), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .forEach(this::compareNodes);
+    }
+
+    private void advanceWarmUps(long elapsedNanos) {
+        remainingWarmUpNanosByNodeId.replaceAll((_, nanos) -> nanos - elapsedNanos);
+        remainingWarmUpNanosByNodeId.values().removeIf(nanos -> nanos <= 0);
+        for (ClusterNode node : metadata.current().nodes().values()) {
+            if (!node.isUp()) {
+                remainingWarmUpNanosByNodeId.put(node.nodeId(), WARM_UP_NANOS);
+                metadata.putNode(node.withSlow(false));
+            }
+        }
+    }
+
+    private boolean isComparable(ClusterNode node) {
+        return !remainingWarmUpNanosByNodeId.containsKey(node.nodeId())
+                && COMPARED_ROLES.stream().anyMatch(node::hasRole)
+                && nodes.findStatus(node.nodeId()) != null;
     }
 
     private void compareNodes(List<ClusterNode> peers) {

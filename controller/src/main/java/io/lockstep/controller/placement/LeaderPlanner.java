@@ -4,8 +4,10 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.math.DoubleMath;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -33,7 +35,9 @@ final class LeaderPlanner {
                 .flatMap(shard -> shard.targetVoters().stream())
                 .distinct()
                 .count();
-        maxLeaderCount = (int) Math.ceil(MAX_SHARE * shards.size() / voterCount);
+        // Where each node leads one shard, a second one overloads it; see journal/stragglers.md.
+        maxLeaderCount =
+                Math.max(1, DoubleMath.roundToInt(MAX_SHARE * shards.size() / voterCount, RoundingMode.HALF_DOWN));
     }
 
     /** Returns the most even assignment. It may change many leaders, which costs nothing in a new cluster. */
