@@ -52,6 +52,9 @@ class ElasticityTest {
         cluster.runUntil(
                 () -> cluster.getMetadata().listHostedRoles().get(oldId).isEmpty());
         cluster.crashNode(oldId);
+        assertThat(cluster.awaitError(cluster.startAlterSystem("remove_node", oldId))
+                        .hint())
+                .contains("until its state in lockstep.nodes is 'down'");
         cluster.awaitStable();
         cluster.awaitValue(cluster.startAlterSystem("remove_node", oldId));
 

@@ -13,6 +13,7 @@ import io.lockstep.client.UrlOption;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.type.TypeKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -146,10 +147,14 @@ public final class ImportCommand implements Callable<Integer> {
     private Table fetchTable() throws SQLException {
         try (Database database = Database.connect(target.parseUrl(), 0)) {
             Catalog catalog = database.fetchCatalog();
-            Table table = catalog.findTable(
-                    catalog.findTable(tableName) != null
-                            ? tableName
-                            : tableName.toLowerCase(Locale.ROOT).replaceFirst("^public\\.", ""));
+            String name = catalog.findRelation(tableName) != null
+                    ? tableName
+                    : tableName.toLowerCase(Locale.ROOT).replaceFirst("^public\\.", "");
+            checkArgument(
+                    !(catalog.findRelation(name) instanceof View),
+                    "\"%s\" is a materialized view; import into its tables",
+                    tableName);
+            Table table = catalog.findTable(name);
             checkArgument(table != null, "table \"%s\" does not exist", tableName);
             checkArgument(table.hasPrimaryKey(), "table \"%s\" needs a primary key before its first row", tableName);
             return table;

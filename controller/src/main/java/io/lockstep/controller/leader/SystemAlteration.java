@@ -60,8 +60,8 @@ final class SystemAlteration {
                     .withHint("Run ALTER SYSTEM SET drain_node = " + node.nodeId() + " and wait for them to move.");
         }
         if (node.isLive()) {
-            throw new SqlException(SqlState.OBJECT_IN_USE, "node " + node.nodeId() + " is still running")
-                    .withHint("Stop its process first, or it would register again.");
+            throw new SqlException(SqlState.OBJECT_IN_USE, "node " + node.nodeId() + " is not down yet")
+                    .withHint("Stop its process, and wait about 3 s until its state in lockstep.nodes is 'down'.");
         }
         metadata.removeNode(node.nodeId());
     }

@@ -46,6 +46,16 @@ class ImportIT {
     }
 
     @Test
+    void refusesAView() throws IOException, SQLException {
+        cluster.execute("CREATE MATERIALIZED VIEW product_ids AS SELECT id FROM products");
+
+        Commands.Result result = runImport("product_ids", Files.writeString(directory.resolve("ids.csv"), "id\n10\n"));
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.output()).contains("is a materialized view");
+    }
+
+    @Test
     void resumesAfterFailureWithoutLosingOrRepeatingRows() throws IOException, SQLException {
         String rows = IntStream.rangeClosed(1, 30_000)
                 .mapToObj(id -> id + "," + (id == 25_000 ? 2 : 1) + "," + "x".repeat(200))
