@@ -95,12 +95,30 @@ Seconds are those of the load's schedule, which began about 20 s after that of t
 633 read-only transactions failed with `40001` because a view no longer had their cut. All but one named `ledger_sorted_pages`, whose flat
 join was merging cuts, as the manual describes.
 
-Two observations broke no promise and remain open:
+Two observations broke no promise:
 
 - In the 32 s before the last power loss, 233 reads timed out waiting for a shard's leader, through all nine nodes: about three in four
   `'latest'` reads. 219 named shard 27 or 41, both of which acknowledged writes meanwhile. Drains were moving replicas; no fault was in force.
 - After that power loss the benchmark completed at most 6 writes per second until its end, while the recorder's writes returned to their
   earlier rate. [The previous run](node-return.md#the-background-load-on-nine-machines) also lost most of its writes there.
+
+## Late confirmations of 'latest' reads
+
+The controller asked all shard leaders for their positions, and discarded the round unless all answered within 400 ms. In the simulator,
+drains alone failed no read, so they were not the cause. Delaying the question by 450 ms made the read time out with the message of that
+run, as did losing 60% of the questions. We infer that the overloaded nodes answered late.
+
+A confirmation now counts for every request that arrived before it was asked for, however late it comes, and a retried request keeps the
+confirmations that it has. With delays of 450 and 2,500 ms, a read takes under 100 ms more than the delay.
+
+## Checking liveness
+
+`AvailabilityChecker` and `VisibilityChecker` were added after that run, by an author who had read the server. The recorder now lists the
+node states four times a second, and probes every shard and node without waiting for clients that hang in a socket. The faults of `FaultIT`
+are less than 30 s apart, so there the probe enforces P1's bound, and `VisibilityChecker` rarely has a read to check.
+
+The simulator allowed two minutes for each statement after healing. It now allows 30 s for all probes together. A planted bug that delays
+a repeated round by 50 s fails 166 of 300 seeds.
 
 ## Wrong guesses
 
