@@ -29,8 +29,7 @@ public final class ThreadScheduling {
     /** A thread with a shorter slice preempts others when it wakes up; 0 is the default slice. */
     private record Policy(String namePrefix, int niceness, long sliceMicros) {}
 
-    // Niceness 8 gets a seventh of a contended core and 13 a twentieth, about what one storage thread needs at
-    // saturation.
+    // Niceness 8 gets a seventh of a contended core, and 13 the twentieth that a storage thread needs at saturation.
     private static final List<Policy> POLICIES = List.of(
             new Policy("blocking-", 0, 100),
             new Policy(LOOP_NAME_PREFIX, 0, 500),
