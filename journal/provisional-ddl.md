@@ -21,6 +21,9 @@ the change if one fails. That covers reused names and dropped dependencies witho
 - The owner can do the same, or insert without a dropped `NOT NULL` column. Rows normally commit before the confirmation, so that the old rows
   outlive any failure of the new ones. After such a write the order is reversed, and an early commit is refused.
 - A write in flight was planned again after a schema change without looking at table locks, so it would have gone to the storage that the rollback discards.
+- Readers saw the views of a truncated table empty: after the commit, at an older cut, and before a rollback, if they had been waiting when the lock
+  appeared. We first documented this; a concurrent reader saw it within ten refills. The confirmation now moves the first readable cut of those
+  dataflows, and a reader that meets a newer catalog with locks is planned again.
 - A lock would have prevented the removal of another session's [unchecked constraint](migrations.md). It now waits for that check.
 
 ## Cost

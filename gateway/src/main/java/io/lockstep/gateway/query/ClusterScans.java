@@ -6,9 +6,11 @@ import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.ExecutionResources;
 import io.lockstep.sql.executor.QueryExecution;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterScans implements ScanProvider {
     private final StatementContext context;
     private final Lane lane;
+    private final long catalogVersion;
     private final ScanCache cache;
     private final IndexChooser indexes;
     private final @Nullable Cut cut;
@@ -41,13 +44,19 @@ final class ClusterScans implements ScanProvider {
     /**
      * Creates a provider.
      *
+     * @param catalogVersion the version under which the query was planned
      * @param cut null if the query reads no table, and at most one view once
      * @param lockedRows by table id, the rows under the transaction's keys, which replace those at the cut
      */
     ClusterScans(
-            StatementContext context, ScanCache cache, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
+            StatementContext context,
+            long catalogVersion,
+            ScanCache cache,
+            @Nullable Cut cut,
+            Map<Integer, List<Object[]>> lockedRows) {
         this.context = context;
         this.lane = context.session().lane();
+        this.catalogVersion = catalogVersion;
         this.cache = cache;
         this.indexes = new IndexChooser(lane.cluster(), cache, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
         this.cut = cut;
@@ -139,6 +148,13 @@ final class ClusterScans implements ScanProvider {
 
     private RowSource openStoredRows(ScanQuery query) {
         IndexAccess index = indexes.chooseIndex(query);
+        Catalog current = lane.cluster().metadata().catalog();
+        if (cut == null
+                && current.version() != catalogVersion
+                && !current.tableLocks().isEmpty()) {
+            // The index may belong to a refill whose lock the statement has not seen.
+            throw new SqlException(ShardResult.STALE_PLAN);
+        }
         return index == null
                 ? createTableScans().openScan(query)
                 : new IndexRowSource(context, index, cut == null ? Token.NO_CUT : cut.number());

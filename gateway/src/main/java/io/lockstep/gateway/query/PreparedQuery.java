@@ -172,7 +172,8 @@ public final class PreparedQuery {
     }
 
     private RowSource execute(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
-        return ClusterScans.execute(plan, context, new ClusterScans(context, scanCache.get(), cut, lockedRows));
+        return ClusterScans.execute(
+                plan, context, new ClusterScans(context, catalog.version(), scanCache.get(), cut, lockedRows));
     }
 
     /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */

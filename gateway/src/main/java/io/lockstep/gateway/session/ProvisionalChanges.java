@@ -89,11 +89,15 @@ public final class ProvisionalChanges {
     }
 
     CompletableFuture<Void> confirm() {
-        return lock == null
-                ? Futures.DONE
-                : SchemaPublisher.publish(
-                                session, new CatalogChange.ConfirmProvisional(lock.ownerId()), null, List.of())
-                        .thenRun(this::reset);
+        if (lock == null) {
+            return Futures.DONE;
+        }
+        CatalogChange confirmation = new CatalogChange.ConfirmProvisional(lock.ownerId());
+        // Other sessions read from the cut of the confirmation on, so that cut must have the new rows.
+        return session.token()
+                .awaitVisibility()
+                .thenCompose(_ -> SchemaPublisher.publish(session, confirmation, null, List.of()))
+                .thenRun(this::reset);
     }
 
     /** Never fails. */

@@ -16,7 +16,6 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
-import io.lockstep.sql.catalog.UndoRecord;
 import io.lockstep.sql.catalog.UndoValidator;
 import io.lockstep.sql.plan.BoundStatement;
 import io.lockstep.sql.plan.Command;
@@ -133,13 +132,7 @@ final class CompiledStatement {
     /** Returns whether the statement writes a table of {@code lock}, or reads one that its owner is still filling. */
     boolean conflictsWith(TableLock lock) {
         WritePlan writePlan = findWritePlan();
-        UndoRecord undo = lock.undo();
-        List<Integer> unreadableIds = undo == null
-                ? List.of()
-                : catalog.tables().stream()
-                        .filter(undo::discardsRows)
-                        .map(Table::id)
-                        .toList();
+        List<Integer> unreadableIds = lock.listRefilledTableIds(catalog);
         return (writePlan != null && lock.tableIds().contains(writePlan.tableId()))
                 || listAccessPlans().stream().anyMatch(plan -> UndoValidator.scansAny(catalog, plan, unreadableIds));
     }

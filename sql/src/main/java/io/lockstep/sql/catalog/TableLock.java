@@ -26,6 +26,16 @@ public record TableLock(
     public static final SqlError CONFLICT = new SqlError(
             SqlState.LOCK_NOT_AVAILABLE, "an open transaction has dropped, truncated or altered a related relation");
 
+    /** Returns the tables that the owner has provisionally created or truncated, which nobody else may read yet. */
+    public List<Integer> listRefilledTableIds(Catalog catalog) {
+        return undo == null
+                ? List.of()
+                : catalog.tables().stream()
+                        .filter(undo::discardsRows)
+                        .map(Table::id)
+                        .toList();
+    }
+
     /** Returns this lock after its owner has provisionally changed {@code before} to {@code after}. */
     TableLock extend(Catalog before, Catalog after) {
         Set<Integer> lockedIds = new TreeSet<>(tableIds);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -118,6 +120,30 @@ class SetupScriptIT extends TwoSessionFixture {
             String expected = rowCount.get().toString();
             assertThat(first.query("SELECT count(*) FROM readings WHERE station = 2"))
                     .isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"session", "latest"})
+    void otherSessionsNeverSeeTheViewOfATruncatedTableEmpty(String consistency) throws Exception {
+        AtomicBoolean isFinished = new AtomicBoolean();
+        second.execute("SET lockstep.wait_timeout = '60s'", "SET lockstep.read_consistency = '" + consistency + "'");
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<Set<String>> rowCounts = executor.submit(() -> {
+                Set<String> counts = new TreeSet<>();
+                do {
+                    counts.add(second.query("SELECT count(*) FROM peaks WHERE name = 'Basel'"));
+                } while (!isFinished.get());
+                return counts;
+            });
+            try {
+                for (int i = 0; i < 10; i++) {
+                    first.execute("BEGIN", REFILL, i % 2 == 0 ? "COMMIT" : "ROLLBACK");
+                }
+            } finally {
+                isFinished.set(true);
+            }
+            assertThat(rowCounts.get()).containsExactly("1");
         }
     }
 

@@ -28,14 +28,14 @@ class LaggingReplicaSimulationTest {
     void queryRestartsWhenTheCutOfItsFirstPartitionHasExpiredOnTheSecond() {
         startCluster(/* viewPartitions= */ 2, /* viewReplicas= */ 1);
         stallReplica(Integer.parseInt(
-                executeSql(0, "SELECT min(node_id) FROM lockstep.view_positions WHERE partition_id = 0")
+                cluster.executeSql(0, "SELECT min(node_id) FROM lockstep.view_positions WHERE partition_id = 0")
                         .getFirst()));
         writeFor(Duration.ofSeconds(3));
         simulation.schedule(
                 SECONDS.toNanos(1), () -> simulation.network().setInterceptor(SimulatedNetwork.Interceptor.NONE));
 
-        assertThat(executeSql(0, "SELECT * FROM prices"))
-                .containsExactlyInAnyOrderElementsOf(executeSql(0, "SELECT * FROM items"));
+        assertThat(cluster.executeSql(0, "SELECT * FROM prices"))
+                .containsExactlyInAnyOrderElementsOf(cluster.executeSql(0, "SELECT * FROM items"));
     }
 
     @Test
@@ -45,11 +45,21 @@ class LaggingReplicaSimulationTest {
         writeFor(Duration.ofMillis(500));
         long startNanos = simulation.nowNanos();
 
-        List<String> rows = executeSql(
+        List<String> rows = cluster.executeSql(
                 3, "BEGIN", "UPDATE items SET price = -1 WHERE id = 0", "COMMIT", "SELECT * FROM prices WHERE id = 0");
 
         assertThat(rows).containsExactly("0,-1");
         assertThat(simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(50));
+    }
+
+    @Test
+    void laggingReplicaDoesNotShowHalfOfARefill() {
+        startCluster(/* viewPartitions= */ 1, /* viewReplicas= */ 2);
+        simulation.schedule(SECONDS.toNanos(1), () -> stallReplica(3));
+        cluster.executeSql(
+                0, "BEGIN", "TRUNCATE items", "SELECT pg_sleep(2)", "INSERT INTO items VALUES (0, 7)", "COMMIT");
+
+        assertThat(cluster.executeSql(3, "SELECT * FROM prices WHERE id = 0")).containsExactly("0,7");
     }
 
     @Test
@@ -73,7 +83,7 @@ class LaggingReplicaSimulationTest {
         startCluster(/* viewPartitions= */ 1, /* viewReplicas= */ 2);
         long startNanos = simulation.nowNanos();
 
-        executeSql(
+        cluster.executeSql(
                 3,
                 Collections.nCopies(1000, "SELECT set_config('lockstep.session', '', false)")
                         .toArray(String[]::new));
@@ -84,7 +94,7 @@ class LaggingReplicaSimulationTest {
     @Test
     void pipelinedReadsOfSlowReplicasShareARoundTrip() {
         startCluster(/* viewPartitions= */ 2, /* viewReplicas= */ 1);
-        executeSql(0, "CREATE INDEX ON prices (id)");
+        cluster.executeSql(0, "CREATE INDEX ON prices (id)");
         simulation.network().setInterceptor((sender, destination, message) -> {
             if (sender.nodeId() != 4 || destination.nodeId() != 3) {
                 return message;
@@ -117,9 +127,9 @@ class LaggingReplicaSimulationTest {
                         ? List.of(Role.CONTROLLER, Role.SHARD, Role.PROJECTOR, Role.GATEWAY)
                         : List.of(Role.VIEW, Role.GATEWAY));
         cluster.startNodesAndWait();
-        executeSql(0, "CREATE TABLE items (id bigint PRIMARY KEY, price bigint)");
-        IntStream.range(0, ITEM_COUNT).forEach(id -> executeSql(0, "INSERT INTO items VALUES (" + id + ", 0)"));
-        executeSql(0, "CREATE MATERIALIZED VIEW prices AS SELECT id, price FROM items");
+        cluster.executeSql(0, "CREATE TABLE items (id bigint PRIMARY KEY, price bigint)");
+        IntStream.range(0, ITEM_COUNT).forEach(id -> cluster.executeSql(0, "INSERT INTO items VALUES (" + id + ", 0)"));
+        cluster.executeSql(0, "CREATE MATERIALIZED VIEW prices AS SELECT id, price FROM items");
     }
 
     private void stallReplica(int nodeId) {
@@ -132,14 +142,8 @@ class LaggingReplicaSimulationTest {
     private void writeFor(Duration duration) {
         long endNanos = simulation.nowNanos() + duration.toNanos();
         for (int count = 0; simulation.nowNanos() < endNanos; count++) {
-            executeSql(0, "UPDATE items SET price = price + 1 WHERE id = " + count % ITEM_COUNT);
+            cluster.executeSql(0, "UPDATE items SET price = price + 1 WHERE id = " + count % ITEM_COUNT);
             simulation.runFor(Duration.ofMillis(50));
         }
-    }
-
-    private List<String> executeSql(int nodeId, String... statements) {
-        SqlClient.Response response = cluster.executeAndWait(nodeId, statements);
-        assertThat(response.isSuccess()).as("%s", response).isTrue();
-        return response.results().getLast();
     }
 }

@@ -1,12 +1,13 @@
 package io.lockstep.testing.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lockstep.protocol.cluster.ClusterSettings;
-import java.time.Duration;
-import java.util.List;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Production nodes with dedicated roles, through the faults of docs/sizing.md. {@code -Dsimulation.nodes} sets the size. */
 class LargeClusterSimulationTest {
@@ -33,7 +34,9 @@ class LargeClusterSimulationTest {
         simulation.node(getShardLeaderId(1)).pauseFor(Duration.ofMillis(300));
         checkRepricing();
 
-        simulation.node(getShardLeaderId(Integer.parseInt(queryValue("SELECT lockstep.shard_of(1)")))).crash();
+        simulation
+                .node(getShardLeaderId(Integer.parseInt(queryValue("SELECT lockstep.shard_of(1)"))))
+                .crash();
         checkRepricing();
 
         simulation.node(FIRST_PROJECTOR_ID).crash();
@@ -44,7 +47,7 @@ class LargeClusterSimulationTest {
         }
         checkRepricing();
 
-        executeSql(FIRST_VIEW_ID + 1, "REFRESH MATERIALIZED VIEW history");
+        cluster.executeSql(FIRST_VIEW_ID + 1, "REFRESH MATERIALIZED VIEW history");
         checkRepricing();
         assertThat(queryValue("SELECT lockstep.verify('history')"))
                 .contains("\"mismatch_count\": 0", "\"row_count\": " + CUSTOMER_COUNT);
@@ -58,15 +61,19 @@ class LargeClusterSimulationTest {
                 "INSERT INTO products VALUES (1, 0)",
                 "INSERT INTO orders SELECT n, 1 FROM generate_series(1, " + CUSTOMER_COUNT + ") n",
                 "CREATE MATERIALIZED VIEW history AS SELECT customer_id, price FROM orders JOIN products USING (id)")) {
-            executeSql(FIRST_VIEW_ID + 1, "SET lockstep.atomicity = 'per_key'", sql);
+            cluster.executeSql(FIRST_VIEW_ID + 1, "SET lockstep.atomicity = 'per_key'", sql);
         }
     }
 
     /** Changes the price, and reads every partition through another node with the write's token. */
     private void checkRepricing() {
         price++;
-        String token = queryValue("BEGIN", "UPDATE products SET price = " + price + " WHERE id = 1", "COMMIT", "SHOW lockstep.token");
-        assertThat(executeSql(FIRST_VIEW_ID + 1 + price, "SET lockstep.token = '" + token + "'", "SELECT price, count(*) FROM history GROUP BY price"))
+        String token = queryValue(
+                "BEGIN", "UPDATE products SET price = " + price + " WHERE id = 1", "COMMIT", "SHOW lockstep.token");
+        assertThat(cluster.executeSql(
+                        FIRST_VIEW_ID + 1 + price,
+                        "SET lockstep.token = '" + token + "'",
+                        "SELECT price, count(*) FROM history GROUP BY price"))
                 .containsExactly(price + "," + CUSTOMER_COUNT);
     }
 
@@ -75,13 +82,7 @@ class LargeClusterSimulationTest {
     }
 
     private String queryValue(String... statements) {
-        return executeSql(FIRST_VIEW_ID + 1, statements).getFirst();
-    }
-
-    private List<String> executeSql(int nodeId, String... statements) {
-        SqlClient.Response response = cluster.executeAndWait(nodeId, statements);
-        assertThat(response.isSuccess()).as("%s", response).isTrue();
-        return response.results().getLast();
+        return cluster.executeSql(FIRST_VIEW_ID + 1, statements).getFirst();
     }
 
     private static List<Role> listRoles(int nodeId) {

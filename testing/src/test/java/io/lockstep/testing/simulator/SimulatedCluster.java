@@ -2,6 +2,7 @@ package io.lockstep.testing.simulator;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.NodeDescriptor;
@@ -202,6 +203,13 @@ final class SimulatedCluster {
 
     Response executeAndWait(int nodeId, String... statements) {
         return executeAndWait(nodeId, RECOVERY_TIMEOUT, statements);
+    }
+
+    /** Returns the rows of the last statement, and fails unless all succeed. */
+    List<String> executeSql(int nodeId, String... statements) {
+        Response response = executeAndWait(nodeId, statements);
+        assertThat(response.isSuccess()).as("%s", response).isTrue();
+        return response.results().getLast();
     }
 
     /** Returns the rows of {@code sql}, which sees every acknowledged write. */

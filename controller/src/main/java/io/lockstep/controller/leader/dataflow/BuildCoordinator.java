@@ -243,6 +243,9 @@ public final class BuildCoordinator {
                 new HashSet<>(Lists.transform(DataflowSpec.listRequired(catalog), DataflowSpec::indexId));
         List<Dataflow> predecessors = metadata.listDataflows(Dataflow.State.ACTIVE);
         long cutNumber = draft.requireCut();
+        if (build.change() instanceof CatalogChange.ConfirmProvisional(UUID ownerId)) {
+            hideUnconfirmedCuts(previous, ownerId, cutNumber);
+        }
         for (long dataflowId : build.dataflowIds()) {
             Dataflow dataflow = metadata.getDataflow(dataflowId);
             LOG.info(
@@ -263,6 +266,17 @@ public final class BuildCoordinator {
         metadata.setCatalog(catalog);
         long shardCatalogVersion = catalog.tables().equals(previous.tables()) ? 0 : catalog.version();
         finish(new Outcome(build.key(), cutNumber, null, shardCatalogVersion));
+    }
+
+    /** At the cuts before {@code cutNumber}, a view of a refilled table holds only a part of the owner's transaction. */
+    private void hideUnconfirmedCuts(Catalog catalog, UUID ownerId, long cutNumber) {
+        List<Integer> tableIds =
+                requireNonNull(catalog.findProvisionalLock(ownerId)).listRefilledTableIds(catalog);
+        for (Dataflow dataflow : metadata.listDataflows(Dataflow.State.ACTIVE)) {
+            if (UndoValidator.scansAny(catalog, dataflow.definition().plan(), tableIds)) {
+                metadata.putDataflow(dataflow.activateAt(cutNumber));
+            }
+        }
     }
 
     private void abort(UUID requestId, SqlError error) {
