@@ -133,3 +133,44 @@ The run was shorter and less clean than planned, and the budget allowed no secon
   views lag, waiting reads hedge to more and more of their 20 siblings, and each new peer costs a handshake. Unconfirmed.
 
 Runs with stock clients overloaded 64 servers at 132,000 pipelined reads/s; one unpipelined run lost its reports.
+
+Other results of this round, with 0.2.0: on 64 servers at 395,000 reads/s, one slow projector raised the token read p99 from
+71 to 90 ms, and one slow shard node the write p99 from 68 to 114 ms. At 263,000 reads/s, page p99 stayed below 37 ms through
+the loss of a shard node, a projector and two view nodes; rebuilding 25 million orders took 40 s with a page p99 of up to 528
+ms; and `lockstep verify` under that load made 20,700 writes time out. On the 803 servers page p99 reached 24 s, and `lockstep
+verify` had not finished after 110 s.
+
+## Third round
+
+We reread the logs of the 803 servers and changed all of the following before the next large run, so their separate gains
+are unknown. [stragglers.md](stragglers.md) covers slow machines.
+
+| Finding | Change |
+| --- | --- |
+| The top customer gained 480 orders/s and was read whole 17 times a second. That saturated one partition, which also owned the hot product | Long results take turns (`TurnQueue`). Busy partitions take replicas from others. Shared results are refreshed in the background. The benchmark reads whole histories on their own connections |
+| Lagging reads asked all 20 siblings; 80 TLS handshakes timed out | Each loop uses three siblings |
+| The audit's coordinator was a projector, the busiest one during the faults | A view node coordinates, and connects to the replicas before it chooses its cut |
+| `lockstep.nodes`, which every client polls, took quadratic time | One pass |
+| Losing one replica moved every client of its partition | Only its own clients move |
+| With 32 partitions, 25 ms cuts used the projectors' whole send budget | The default interval grows with the partitions |
+| A cold bulk write opened the links between shard leaders one at a time | Shard nodes connect in advance. 330,000 products then loaded in 6.8 s |
+
+| Full load; p99 in ms | Page | Write | Token read |
+| --- | --- | --- | --- |
+| Before: 291 servers, 25 and 50 ms cuts, reads collected for 10 ms | 258; 774 | 144; 86 | 225; 303 |
+| After: 235 servers, 59 ms cuts, reads collected for 20 ms | 68 | 4,850 | 283 |
+| Before: 803 servers at 75% of it, worst window under faults | 24,248 | Not compared | Not compared |
+| After: 874 servers, worst 10 s under faults | 356 | 10,093 | 3,572 |
+
+Part of the page gain is the benchmark's change. **Writes got much worse.** We had also gone from 96 shard nodes to 64, and
+leaderships now moved under load.
+
+One event loop instead of two on a two-core shard node made no clear difference at 1,900 led writes/s (p99 30 against 42 ms).
+
+### Flaws of the last large run
+
+- The 235 servers were measured while further machines were being started, and their generators began 10 s late. The step
+  at 1.2 times the load overlapped with the joining of 392 nodes.
+- Distributing the build took four minutes that we had not planned for, and the machine time ran out when the load ended.
+  So `lockstep verify` did not run, and we have no server logs, no CPU by role and no reports of the 50 stock clients.
+- One whole history failed with `72000`. We suspect that its replica was no longer among those that had the pin.
