@@ -149,7 +149,7 @@ are unknown. [stragglers.md](stragglers.md) covers slow machines.
 | --- | --- |
 | The top customer gained 480 orders/s and was read whole 17 times a second. That saturated one partition, which also owned the hot product | Long results take turns (`TurnQueue`). Busy partitions take replicas from others. Shared results are refreshed in the background. The benchmark reads whole histories on their own connections |
 | Lagging reads asked all 20 siblings; 80 TLS handshakes timed out | Each loop uses three siblings |
-| The audit's coordinator was a projector, the busiest one during the faults | A view node coordinates, and connects to the replicas before it chooses its cut |
+| The audit's coordinator was a projector, the busiest of them during the faults | A view node coordinates, and connects to the replicas before it chooses its cut |
 | `lockstep.nodes`, which every client polls, took quadratic time | One pass |
 | Losing one replica moved every client of its partition | Only its own clients move |
 | With 32 partitions, 25 ms cuts used the projectors' whole send budget | The default interval grows with the partitions |

@@ -25,8 +25,8 @@ disappears once a node leads nothing. We time a task through the event loops eve
 | The same; slow at 3 times the peers' recent peaks | Three healthy nodes were marked at 626,000 reads/s, and each move raised the peaks that the next detection compared with. The rule is now 6 times their current delay |
 | Two shards on three nodes, 2,350 writes/s each | The shard moved to the node that had never led. Write p99 stayed at 7 to 9 s for 40 s, probably from uncompiled code |
 | Four shards on four nodes, one of them lost | The node with two shards had a write p99 of 124 to 145 ms. **So we wrongly expected a second shard to be harmless** |
-| 64 shards on 64 nodes, with 22 times the products | 2 to 8 shard nodes were marked whenever load began. Write p99 was 1.6 s at 60% of the load, against 86 ms after a slower ramp, and fell to 379 ms at the full load once the marks had ended. A new leader also starts without cached references |
-| Three dedicated controllers among 874 nodes | The leader was marked, because followers and gateways are idle, and then its successor. Views stalled for over 3 s at about that time |
+| 64 shards on 64 nodes, with 22 times the products | Whenever load began, the marks spread to between 4 and 15 shard nodes. Write p99 was 1.6 s at 60% of the load, against 86 ms after a slower ramp with fewer marks, and fell to 379 ms at the full load once the marks had ended. A new leader also starts without cached references |
+| Three dedicated controllers among 874 nodes | One and then two were marked, presumably the leader and its successor, since followers and gateways are idle. Views stalled for over 3 s at about that time |
 | Three nodes, restarted under load | One was marked while its code was compiled, and led nothing for 95 s |
 
 ## Decision
