@@ -49,7 +49,7 @@ public final class SchemaChanges {
 
     /** Publishes the changes so far, ahead of COMMIT. */
     public CompletableFuture<Void> publishEarly() {
-        Catalog before = steps.get(publishedCount).before;
+        Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         boolean isProvisional = provisionalChanges.isActive() || CatalogUndo.discardsData(before, after);
         if (!isReversible(isProvisional)) {
@@ -79,7 +79,7 @@ public final class SchemaChanges {
 
     /** Returns whether a rollback could undo the unpublished changes. */
     private boolean isReversible(boolean isProvisional) {
-        Catalog before = steps.get(publishedCount).before;
+        Catalog before = getBaseCatalog();
         return isProvisional
                 ? before.users().equals(getLocalCatalog().users())
                 : CatalogUndo.isReversible(before, getLocalCatalog());
@@ -87,7 +87,7 @@ public final class SchemaChanges {
 
     /** Returns whether publishing invalidates a plan that the open shard transactions have run. */
     private boolean changesUsedTable() {
-        Catalog before = steps.get(publishedCount).before;
+        Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         return session.transaction()
                 .getUsedTableIds()
@@ -103,6 +103,11 @@ public final class SchemaChanges {
 
     boolean hasUnpublishedChanges() {
         return publishedCount < steps.size();
+    }
+
+    /** Returns the catalog before the unpublished changes, of which there must be at least one. */
+    public Catalog getBaseCatalog() {
+        return steps.get(publishedCount).before;
     }
 
     Catalog getLocalCatalog() {

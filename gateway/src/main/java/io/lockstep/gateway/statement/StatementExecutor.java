@@ -6,6 +6,7 @@ import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.PageRead;
 import io.lockstep.gateway.query.ReadAhead;
 import io.lockstep.gateway.query.StatementContext;
+import io.lockstep.gateway.session.SchemaChanges;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.write.CopyIn;
@@ -111,9 +112,12 @@ public final class StatementExecutor {
             return run(statement, portal, rowLimit);
         }
         Catalog published = session.lane().cluster().metadata().catalog();
-        return statement.accessesSameRelationsIn(published)
+        SchemaChanges changes = transaction.getSchemaChanges();
+        // Concurrent DDL can publish the same ids and revisions as this transaction has assigned to other definitions.
+        return statement.accessesSameRelationsIn(changes.getBaseCatalog())
+                        && statement.accessesSameRelationsIn(published)
                 ? run(portal.statement().recompile(session, published), portal, rowLimit)
-                : transaction.getSchemaChanges().publishEarly().thenCompose(_ -> start(portal, rowLimit));
+                : changes.publishEarly().thenCompose(_ -> start(portal, rowLimit));
     }
 
     /** Runs the statement, and starts it again if its plan is stale or its cut expires before it has had any effect. */

@@ -36,6 +36,19 @@ class SetupScriptIT extends TwoSessionFixture {
         second.mergeToken(first);
     }
 
+    @Test
+    void recreatedTableIsNotConfusedWithAConcurrentlyCreatedOne() throws Exception {
+        first.execute("BEGIN", "DROP TABLE readings CASCADE", "CREATE TABLE readings (id int PRIMARY KEY)");
+        // On the same node, so that its catalog has the new table, which takes the same id.
+        try (var session = new SqlSession(DriverManager.getConnection(cluster.getJdbcUrl(0)))) {
+            session.execute("CREATE TABLE concurrently_created (id int PRIMARY KEY)");
+        }
+
+        first.assertFails("40001", "SELECT count(*) FROM readings");
+        first.execute("ROLLBACK");
+        assertOriginalState(first);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"simple", "extended"})
     void failedQueryStringRestoresTablesAndViews(String queryMode) throws Exception {
