@@ -36,8 +36,8 @@ final class PromiseChecker {
         checkTokenReads();
         checkMonotonicSessions();
         checkCausalCuts();
-        checkWholeRebuilds();
         checkCommittedPrefix();
+        checkWholeRebuilds();
         checkLinearizableTableReads();
         checkLinearizableReferenceChecks();
     }

@@ -1,0 +1,42 @@
+# Planned stops
+
+## Problem
+
+A rolling restart of eight machines gave a write p99 of 9 s and 310 failed requests. `SIGTERM` had no handler, so each stop cost an
+election and the requests in flight. The transfers back to a returned node also aborted open interactive transactions.
+
+## Design
+
+A stopping node reports that it has not caught up, so the existing rules route around it. Telling the controller `down` would be more
+exact, but a schema change would then stop waiting for a node that still has sessions.
+
+Its replicas report themselves as not electable in each acknowledgement. Otherwise a successor could hand the shard back to the preferred
+leader before the controller's news arrives, and nodes that stop together would hand shards to each other.
+
+Nothing is flushed, so there is still only one recovery path.
+
+## Measurements
+
+`ShutdownSimulationTest` restarts eight nodes under interactive transactions and token reads. No request fails, and the slowest took 87 ms.
+
+The real runs had three shard, two projector and three view processes and the routing benchmark client on five cores of a shared machine,
+at 4,000 operations per second with 48 write connections. Each node was stopped as soon as the previous one was ready. The later two runs
+of the new build include unrelated changes, and a client that repeats a request after `57P01`.
+
+| Three alternating runs | 0.2.0 | Graceful |
+| --- | --- | --- |
+| Failed requests | 48, 48, 48 | 13 (`57P01`, not repeated), 0, 4 (timeouts) |
+| Worst write p99 of a second at the first stop, whose successors are warm | 877, 897, 791 ms | 90, 73, 101 ms |
+| The same over the whole run | 3.4, 2.2, 3.0 s | 2.3, 0.6, **9.7 s** |
+
+## What remains
+
+**Elections were not the main cause of the long tail.** A node was ready 4 to 10 s after its start, long before it had its
+leaderships back. The third stop then moved nearly all shards to two processes that had hardly run the leader's code; their compiler threads
+used as much CPU as their event loops. With 30 s between ready and the next stop, one run over the shard nodes had no error and a worst
+second of 0.6 s. The manual now says to wait. Handing shards over one at a time was not built.
+
+In the 9.7 s run the machine's load average reached 40. Writes kept completing, with medians of 0.1 to 1.8 s. The client served its queues in
+shard order, which would starve the last shards, but 768 write connections on three cores still gave 5.5 s, against 2.5 s with 48. We lost that run's
+node logs, so we looked for a stalled shard in the simulator instead. Over 40 seeds with network delays of up to 5 to 200 ms, the slowest request took
+9 to 22 times the largest delay. Three seeds, all above 180 ms, had a transaction that outlasted the 0.5 s wait and got `40001`.
