@@ -27,7 +27,7 @@ class ReleasedDataIT {
     Path directory;
 
     static List<String> listReleases() {
-        return List.of("0.1.0", "0.2.0");
+        return List.of("0.1.0", "0.2.0", "0.3.0");
     }
 
     @ParameterizedTest
