@@ -1,6 +1,7 @@
 package io.lockstep.sql.analyzer;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -16,7 +17,6 @@ import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.syntax.DdlSyntax;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.SequenceOptions;
 import io.lockstep.sql.syntax.SortItem;

@@ -1,10 +1,10 @@
 package io.lockstep.sql.analyzer;
 
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 

@@ -2,13 +2,13 @@ package io.lockstep.sql.expression;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.function.OverloadResolver;
 import io.lockstep.sql.function.ScalarFunction;
 import io.lockstep.sql.function.UnsupportedFunctions;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.lockstep.sql.function;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
-import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 

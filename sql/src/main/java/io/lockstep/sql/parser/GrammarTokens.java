@@ -2,7 +2,7 @@ package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
-import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.syntax.NestingLimit;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.lockstep.sql.parser;
 
-import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.Identifiers;
 
 /**
  * A lexical token, at the characters from {@code start} to {@code end} of the statement.

@@ -2,11 +2,11 @@ package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Ints;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeNames;

@@ -1,10 +1,10 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.base.CharMatcher;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.parser.Lexeme.Kind;
-import io.lockstep.sql.syntax.Identifiers;
 
 /** Splits text into tokens by the rules of the PostgreSQL manual's section "Lexical Structure". */
 final class SqlLexer {

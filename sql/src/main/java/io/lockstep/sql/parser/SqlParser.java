@@ -1,7 +1,7 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
-import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.type.SqlType;

@@ -1,8 +1,8 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.expression.ExpressionFactory;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.TableColumn;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.SequenceOptions;
 import io.lockstep.sql.syntax.TableAction;

@@ -2,10 +2,10 @@ package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.syntax.NestingLimit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Ints;
-import io.lockstep.sql.syntax.Identifiers;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import io.lockstep.sql.type.TypeNames;

@@ -2,6 +2,7 @@ package io.lockstep.sql.system;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -12,7 +13,6 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.type.SqlType;
 import java.math.RoundingMode;

@@ -1,6 +1,7 @@
 package io.lockstep.sql.system;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ForeignKey;
@@ -9,7 +10,6 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.sql.syntax.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -3,11 +3,11 @@ package io.lockstep.sql.system;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.function.CastRules;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.LinkedHashMap;

@@ -3,6 +3,7 @@ package io.lockstep.sql.system;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
@@ -12,7 +13,6 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.ExpressionPrinter;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.sql.syntax.Identifiers;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.lockstep.sql.syntax;
+package io.lockstep.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
