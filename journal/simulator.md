@@ -55,6 +55,9 @@ On 16 machines with 8 cores each.
 | `a5c949d`, `b95cb3a`, `4fb43b0`, on one machine | Cluster, with corruption in open state stores | 202,001 to 211,000 | No violation |
 | `b95cb3a`, on one machine | Raft | 40,001 to 42,000 | No violation |
 | `7adb4d8`, on one machine | Lost majority | 1 to 1,500 | No violation |
+| `19522bf`, `6a9c61f`, on one machine | Cluster, with graceful stops, lost view files and the 30 s liveness bound | 300,001 to 303,500; 310,001 to 314,000 | No violation |
+| `b94434d`, on one machine | Cluster | 314,001 to 319,000 | No violation |
+| `0568d94`, on one machine | Raft | 318,001 to 319,000 | No violation |
 
 Four cluster seeds first ended in a `ConcurrentModificationException` of the test itself, when a `DROP` completed during the final check.
 They pass on the same server code with that loop fixed.
@@ -83,6 +86,9 @@ scripted counterexamples passed with the broken rule, because they gave the rest
 On `7adb4d8`, seeds 1 to 100 detected 17 of the by then 19 bugs. On `fee6a38` the other two needed more: no admission for references
 failed 11 of seeds 101 to 350, and a reader in any term confirming the leader 6 of Raft seeds 101 to 2,000. The script now runs 300
 cluster seeds and 2,000 Raft seeds.
+
+On `6a9c61f` the script accepted 20 of 21. The early cut failed its test too, but was reported as P5 where the script expects P3. With P3
+checked first, the script accepts it too. The rarest bug is a latest read that uses an earlier round, at 3 of 300.
 
 A bug that needs a lost disk or a partition at the right instant shows in only a few seeds of 100, so the 40 seeds of CI are a smoke test.
 Run thousands after a change to recovery.
