@@ -32,7 +32,7 @@ run_as_postgres() {
 run_client() { taskset -c "$CLIENT_CPUS" "$@"; }
 
 start_lockstep() {
-  taskset -c "$SERVER_CPUS" "$1" cluster start --data-dir "$data/$running_system" --port "$PORT" \
+  taskset -c "$SERVER_CPUS" "$1" cluster start --data-dir "$data/$running_system" \
     --node-memory "$NODE_MEMORY" "${@:2}" >/dev/null
   LOCKSTEP_URL=$(<"$data/$running_system/url")
 }
@@ -54,8 +54,8 @@ start_postgres() {
 start_server() {
   running_system=$1
   case $1 in
-  lockstep) start_lockstep "$lockstep" --pin-cpus "$SERVER_CPUS" ;;
-  baseline) start_lockstep "$BASELINE" ;;
+  lockstep) start_lockstep "$lockstep" --port "$PORT" --pin-cpus "$SERVER_CPUS" ;;
+  baseline) start_lockstep "$BASELINE" --port $((PORT + 10)) ;;
   postgres) start_postgres ;;
   valkey)
     taskset -c "${SERVER_CPUS%%,*}" valkey-server --bind 127.0.0.1 --port $((PORT + 21)) --save '' >/dev/null &
