@@ -53,3 +53,12 @@ Memory mapping was rejected without building it: a page fault blocks the loop, a
 
 What remains is not mainly the views. G1 takes 22% of the CPU in a 300 MB heap, and RocksDB reads of tables and projector state 8%.
 A load into such nodes writes about 3.8 kB per row over the three nodes, because each random insert stores a whole chunk.
+
+## On 24 cores
+
+The machine was 42% idle during a load. The view writer's loop was the busiest thread, at 80%, and five of its six stack
+samples were in the allocator. A batch frees far more regions than the 128 per size that were cached, so most were coalesced and
+split again. The cache may now hold an eighth of the allocated memory while much is free.
+
+That loop fell to 54%. The load went from 190,000 to 202,000 orders/s, in one run each on different machines, of which the second
+lost 17% of its CPU to the host. The busiest threads are now two projector workers, at 65%. **The aim of 500,000 was missed.**

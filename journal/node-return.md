@@ -42,7 +42,7 @@ At 90,000 operations per second, beyond the latency limits, 5d4984b had no timeo
 
 ## What remains
 
-A restarted node still exceeds the limits for about 20 s once a third of the clients have reconnected. Its compiler thread uses
+[Warm-up](warm-up.md) later shortened this period. A restarted node still exceeds the limits for about 20 s once a third of the clients have reconnected. Its compiler thread uses
 half a core meanwhile, and a paused node, whose code is compiled, returns without such a period. Two options were not built.
 Accepting connections slowly would leave clients waiting in the listen queue instead of trying another host. Warming up with
 synthetic statements needs realistic keys and cannot include writes.

@@ -162,3 +162,45 @@ One profile at saturation. The roofline would be 11 µs per read; the steadier m
 | Projectors | 4% |
 | Collector and compiler | 2% |
 | Other | 8% |
+
+## The third round
+
+[Warm-up](warm-up.md) has an entry of its own. The stall probe and per-second latencies suggested two more causes. Neither
+fix was compared by itself in alternating runs.
+
+- **Page faults.** The view writer stalled for about 10 ms once a second, at its first access to a huge page of a new slab.
+  Another thread now accesses spare slabs in advance. The probe counted 196 such stalls in 60 s before, and 6 in 40 s
+  afterwards on a steadier machine.
+- **Projector checkpoints** stopped a stage while its dirty entries were encoded. An entry is now encoded at its first access
+  or in a paced slice. The worst 2 s window's token read p99 was 74 ms in one run before, and 32 ms in one run after that
+  also had niceness 15 and rounds of 2 ms.
+
+Changing one setting at a time gave only noise, so seven changed together, every second, through all combinations in random
+order. Cells are trimmed means over 128 windows at 191,000 reads/s, or 32 saturated ones, of one run on an otherwise idle
+machine. Reads queued in the client for much of the open loop, so it says nothing about their latency.
+
+| Change | Write p99, ms | Token read p99, ms | Saturated reads/s | Chosen |
+| --- | --- | --- | ---: | --- |
+| Storage threads from niceness 10 to 15 | 28.9 to 22.5 | 33.4 to 25.0 | +7.7% | 13 |
+| The collector from niceness 8 to 12 | 26.0 to 24.9 | 28.7 to 28.2 | | no |
+| A queue of their own for short requests | 27.5 to 23.7 | 26.9 to 30.6 | -1.8% | yes |
+| Task rounds before clients end after 300 us | 26.5 to 24.5 | 25.3 to 33.9 | +4.0% | 1 ms |
+| Client slices from 1 to 0.5 ms | 27.0 to 24.2 | 30.8 to 26.4 | -5.2% | no |
+| Replication rounds from 3 to 2 ms | 24.9 to 26.1 | 27.3 to 29.8 | -2.4% | no |
+| Cuts from 5 to 3 ms | 25.5 to 25.6 | 30.6 to 26.9 | -1.2% | up to three nodes |
+
+Niceness 13 and 1 ms are compromises that were not in the sweep. Part of the gain from niceness is only deferred work, and
+at 15 a storage thread would get less than it needs at saturation. The short queue's effect on token reads is unclear: at
+saturation it lowered their p99 from 32.8 to 26.5 ms.
+
+**Wrong guesses.**
+
+- The 300 us bound was meant to lower latency, and raised that of token reads.
+- Promoting objects after one young collection seemed to save a third of ZGC's CPU, in a run that also lowered its tolerance
+  of allocation spikes. By itself it gave 8.9, 9.8 and 10.8 s against 8.9, 10.1 and 11.3: next to nothing. It is on, and
+  the tolerance is unchanged, because collections already start with the heap three quarters full.
+- A thread that woke every millisecond on each core, to make the kernel reschedule between ticks, gained nothing.
+
+The CPU time of a read and of a write did not fall. In a profile, pages take 25%, socket writes 12% and applying changes
+11%. Fetching the directories and chunks of pipelined reads together could save about 2% and would cost 1.6% to decode
+them twice, so we did not build it.
