@@ -67,6 +67,12 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 | 4fb43b0 with 69c9475 | 9 machines | 1 | 10 | 32,000 | 59,000 | Passed |
 | fee6a38 | 3 processes on the shared machine | 5 | 7 | 15,000 | 30,000 | Passed |
 | a065aa4 | 9 machines | 1 | 10 | 30,000 | 56,000 | Passed |
+| d8aa2e9 | 5 processes | 810471 | 14 | 77,000 | 149,000 | Passed |
+| d8aa2e9 | 5 processes, [signals and refills](#signals-and-refills) | 5521 | 15 | 12,000 | 27,000 | Checkers passed; one refill wrote to its dropped table |
+| The fix of 0911601 | The same | 5521 | 15 | 9,000 | 21,000 | Passed |
+| b94434d | 5 processes | 662903 | 14 | 90,000 | 171,000 | Passed |
+| b94434d | 5 processes, signals and refills | 9137 | 14 | 42,000 | 82,000 | Failed `WholeRebuildChecker` |
+| 0568d94 | 5 machines of one core | 7301 | 12 | 13,000 | 24,000 | Failed `AvailabilityChecker` |
 
 From a5c949d on, the five processes had an 8-core virtual machine to themselves, and the nine machines had one continuous
 background run. In the run of 4fb43b0 two recording clients hung in their login to a node that had lost power, because the socket
@@ -119,6 +125,46 @@ are less than 30 s apart, so there the probe enforces P1's bound, and `Visibilit
 
 The simulator allowed two minutes for each statement after healing. It now allows 30 s for all probes together. A planted bug that delays
 a repeated round by 50 s fails 166 of 300 seeds.
+
+## Signals and refills
+
+`FaultIT` sends no `SIGTERM` and drops no table. So the check of 0.3.0 added a temporary client, which is not in the repository, and a local schedule
+of `SIGTERM`, kills of one node and of all, and pauses of 36 s. Five sessions dropped or truncated a table each, or dropped a column, refilled it, and
+ended with a commit, an error, a rollback or a disconnect. Each then compared all its rows with the outcome. Ten sessions inserted unique keys.
+
+In four runs, about 1,070 such transactions lost no row. None of the 18 requests of the inserting sessions that got `57P01` took effect. That sample is small,
+and a client that sends just after the close often sees only a lost connection. Locally, a process took up to 7.3 s to exit, and up to 2.1 s after `SIGKILL`.
+
+- **A block used the table that it had dropped.** The only symptom was one `23505` in a newly created table. Another session had published a table
+  with the same id, so the block took its own DDL for published, and resolved the name in the public catalog. In a reproduction, also on 0.2.0, a bulk upsert
+  overwrote the old rows despite `ROLLBACK`. Fixed in 0911601. From then on the client also rejected unexpected SQLSTATEs.
+- **P5 failed on a paused node.** `CREATE OR REPLACE` returned while the node was `down`. About 50 ms after it resumed, it answered one read without a token from
+  the old view, without the creator's write. A read lease would depend on clocks and end reads without a controller majority; waiting for the node would block all
+  builds. **We narrowed the promise** to nodes that are not `down`, and left the checker unchanged.
+- For the same reason, the client reported a `42P01` from that node and a `42703` from a partitioned one. Both used an outdated schema, and changed nothing.
+
+## The run of 0568d94
+
+One run, not repeated, with 35 builds and 34 `ALTER SYSTEM` statements. All 12 views were equal, and no node logged an error. The machines sustained 41,500 operations per second
+of the benchmark alone. Half of that left no headroom: the page p99 was 0.8 s in the first 5 s, before any fault.
+
+| Second | Event |
+| --- | --- |
+| 478 | `projector_partitions` changes, so every view is rebuilt in turn; two have a million rows |
+| 500 | All nodes lose power, and restart 5 s later |
+| 526, 547, 568, 588, 608 | Node 4 is resumed, node 1 drained and resumed, node 3 drained and resumed |
+| 530 to 560 | 89 of 90 `'latest'` reads succeed |
+| 575 | The probe sees all nodes `up`. From 588 on, some are `recovering` again |
+| 577 to 629 | 40 operations on 14 shards get `57P03`. Shards 49, 51 and 53 acknowledge no recorded write for 42 to 47 s |
+| 605 | The limit: 18 of the 20 pairs of node and view have had no successful `'latest'` read |
+| 630 | `'latest'` reads succeed again. The background load ends at about this time |
+
+So the cluster had recovered from the power loss, and the failures followed the moves of replicas. The probable cause, from reading the code and not reproduced:
+`Leader.canTransferTo` requires that the target has the log, but not that it has applied it, and a new leader serves only once it has. A replica that was just added on a
+saturated node can be far behind.
+
+`VisibilityChecker` checked no read in the four local histories where we counted, and 385 here. Even those were an accident: the recorder listed the node states through the
+node that was cut off, which kept reporting all nodes `up`. A longer partition would raise a false alarm that way.
 
 ## Wrong guesses
 
