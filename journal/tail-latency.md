@@ -204,3 +204,7 @@ saturation it lowered their p99 from 32.8 to 26.5 ms.
 The CPU time of a read and of a write did not fall. In a profile, pages take 25%, socket writes 12% and applying changes
 11%. Fetching the directories and chunks of pipelined reads together could save about 2% and would cost 1.6% to decode
 them twice, so we did not build it.
+
+**Result: the capacity shows no gain.** Its median is 156,000 reads/s, against 155,000 for 0.2.0 on another machine of the
+same kind; the two versions did not alternate. The limits held at 80, 88 and 64% of saturation, against 56, 80 and 64%.
+PostgreSQL's median rose from 22,800 to 26,100, so the ratio fell from 6.8 to 6.0.
