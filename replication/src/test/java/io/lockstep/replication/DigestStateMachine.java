@@ -1,5 +1,7 @@
 package io.lockstep.replication;
 
+import java.util.function.BooleanSupplier;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,17 +23,23 @@ public final class DigestStateMachine implements StateMachine {
     private final StateStore store;
     private final byte[] key;
     private final GroupHistory history;
+    private final BooleanSupplier isBlocked;
     private State state;
 
     public record State(LogPosition position, long digest) {}
 
-    DigestStateMachine(EventLoop loop, StateStore store, int groupId, GroupHistory history) {
+    DigestStateMachine(EventLoop loop, StateStore store, int groupId, GroupHistory history, BooleanSupplier isBlocked) { this.isBlocked = isBlocked;
         this.loop = loop;
         this.store = store;
         this.key = Longs.toByteArray(groupId);
         this.history = history;
         byte[] stored = store.get(key);
         this.state = stored == null ? EMPTY : CODEC.decode(stored);
+    }
+
+    @Override
+    public boolean canApply() {
+        return !isBlocked.getAsBoolean();
     }
 
     LogPosition position() {

@@ -1,5 +1,8 @@
 package io.lockstep.replication;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.replication.host.RaftHost;
@@ -29,6 +32,7 @@ final class RaftCluster {
     final Simulation simulation;
     final List<GroupHistory> histories = new ArrayList<>();
     final List<List<Integer>> knownVoters = new ArrayList<>();
+    final Set<Integer> blockedApplyNodeIds = new HashSet<>();
     ReplicationOptions options = SMALL_LOG;
     private final int initialNodeCount;
     private final Map<Integer, RaftHost> hosts = new TreeMap<>();
@@ -163,7 +167,7 @@ final class RaftCluster {
 
     private DigestStateMachine createStateMachine(int nodeId, int groupId) {
         return new DigestStateMachine(
-                simulation.node(nodeId).process().loop(0), stores.get(nodeId), groupId, histories.get(groupId));
+                simulation.node(nodeId).process().loop(0), stores.get(nodeId), groupId, histories.get(groupId), () -> blockedApplyNodeIds.contains(nodeId));
     }
 
     private void scheduleCheckpoint(int nodeId, int groupId, DigestStateMachine machine, ReplicatedGroup group) {

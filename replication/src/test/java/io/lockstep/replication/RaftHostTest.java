@@ -123,7 +123,18 @@ class RaftHostTest {
     }
 
     @Test
-    void membershipMovesToDisjointNodesThroughSnapshots() {
+    void leadershipDoesNotMoveToAReplicaThatCannotApply() {
+        RaftCluster cluster = RaftCluster.startCluster(3, 1);
+        cluster.blockedApplyNodeIds.add(2);
+        cluster.commitEntries(0, 3);
+        assertThat(cluster.findReplica(0, 0).transferLeadership(2)).isFalse();
+
+        cluster.blockedApplyNodeIds.clear();
+        cluster.simulation.runFor(Duration.ofMillis(300));
+        assertThat(cluster.findReplica(0, 0).transferLeadership(2)).isTrue();
+    }
+
+    @Test void membershipMovesToDisjointNodesThroughSnapshots() {
         RaftCluster cluster = RaftCluster.startCluster(3, 1);
         cluster.commitEntries(0, 1000);
         List<Integer> target = List.of(3, 4, 5);

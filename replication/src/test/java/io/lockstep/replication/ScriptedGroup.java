@@ -250,8 +250,9 @@ final class ScriptedGroup {
         }
 
         @Override
-        public boolean isStateUsable() {
-            return true;
-        }
+        public boolean isStateUsable() { return true; }
+
+        @Override
+        public boolean hasApplyBacklog() { return false; }
     }
 }

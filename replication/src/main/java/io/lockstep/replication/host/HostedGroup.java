@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
 
+    private static final int MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR = 256;
+
     private final RaftHost host;
     private final GroupLog log;
     private final StateMachine stateMachine;
@@ -305,6 +307,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     @Override
     public boolean isStateUsable() {
         return applier.isStateUsable();
+    }
+
+    @Override
+    public boolean hasApplyBacklog() {
+        return !stateMachine.canApply() || state.commitIndex() - applier.appliedPosition().index() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
     }
 
     @Override

@@ -15,4 +15,7 @@ public interface ReplicaListener {
 
     /** Returns whether the state machine is at a position in the log, so that it can apply the rest. */
     boolean isStateUsable();
+
+    /** Returns whether the state machine is so far behind the log that, as a new leader, it could not serve at once. */
+    boolean hasApplyBacklog();
 }
