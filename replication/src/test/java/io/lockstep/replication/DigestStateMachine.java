@@ -1,7 +1,5 @@
 package io.lockstep.replication;
 
-import java.util.function.BooleanSupplier;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,6 +10,7 @@ import io.lockstep.storage.StateStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /** A state machine whose state is a digest of all entries. Its snapshots have one chunk per digest byte. */
@@ -28,7 +27,8 @@ public final class DigestStateMachine implements StateMachine {
 
     public record State(LogPosition position, long digest) {}
 
-    DigestStateMachine(EventLoop loop, StateStore store, int groupId, GroupHistory history, BooleanSupplier isBlocked) { this.isBlocked = isBlocked;
+    DigestStateMachine(EventLoop loop, StateStore store, int groupId, GroupHistory history, BooleanSupplier isBlocked) {
+        this.isBlocked = isBlocked;
         this.loop = loop;
         this.store = store;
         this.key = Longs.toByteArray(groupId);

@@ -1,8 +1,5 @@
 package io.lockstep.replication;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.replication.host.RaftHost;
@@ -14,10 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -167,7 +166,11 @@ final class RaftCluster {
 
     private DigestStateMachine createStateMachine(int nodeId, int groupId) {
         return new DigestStateMachine(
-                simulation.node(nodeId).process().loop(0), stores.get(nodeId), groupId, histories.get(groupId), () -> blockedApplyNodeIds.contains(nodeId));
+                simulation.node(nodeId).process().loop(0),
+                stores.get(nodeId),
+                groupId,
+                histories.get(groupId),
+                () -> blockedApplyNodeIds.contains(nodeId));
     }
 
     private void scheduleCheckpoint(int nodeId, int groupId, DigestStateMachine machine, ReplicatedGroup group) {

@@ -134,7 +134,8 @@ class RaftHostTest {
         assertThat(cluster.findReplica(0, 0).transferLeadership(2)).isTrue();
     }
 
-    @Test void membershipMovesToDisjointNodesThroughSnapshots() {
+    @Test
+    void membershipMovesToDisjointNodesThroughSnapshots() {
         RaftCluster cluster = RaftCluster.startCluster(3, 1);
         cluster.commitEntries(0, 1000);
         List<Integer> target = List.of(3, 4, 5);

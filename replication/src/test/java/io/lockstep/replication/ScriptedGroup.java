@@ -250,9 +250,13 @@ final class ScriptedGroup {
         }
 
         @Override
-        public boolean isStateUsable() { return true; }
+        public boolean isStateUsable() {
+            return true;
+        }
 
         @Override
-        public boolean hasApplyBacklog() { return false; }
+        public boolean hasApplyBacklog() {
+            return false;
+        }
     }
 }

@@ -311,7 +311,8 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
 
     @Override
     public boolean hasApplyBacklog() {
-        return !stateMachine.canApply() || state.commitIndex() - applier.appliedPosition().index() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
+        return !stateMachine.canApply()
+                || state.commitIndex() - applier.appliedPosition().index() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
     }
 
     @Override

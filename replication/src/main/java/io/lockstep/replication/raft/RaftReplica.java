@@ -175,7 +175,10 @@ public final class RaftReplica {
         if (message instanceof Append append) {
             checkState(leader == null, "%s found a second leader in term %s", state, state.term());
             becomeFollower();
-            boolean acceptsLeadership = recovery.isComplete() && state.listener.isStateUsable() && !state.listener.hasApplyBacklog() && !state.isResigning();
+            boolean acceptsLeadership = recovery.isComplete()
+                    && state.listener.isStateUsable()
+                    && !state.listener.hasApplyBacklog()
+                    && !state.isResigning();
             follower.onAppend(senderId, append, acceptsLeadership);
         } else if (message instanceof AppendAccepted accepted && leader != null) {
             leader.onAccepted(senderId, accepted);

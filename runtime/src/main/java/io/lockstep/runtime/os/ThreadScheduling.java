@@ -27,15 +27,17 @@ public final class ThreadScheduling {
     private static final int SCHED_ATTR_BYTES = 48;
 
     /** A thread with a shorter slice preempts others when it wakes up; 0 is the default slice. */
-    private record Policy(String namePrefix, int niceness, long sliceMicros) {}
+    private record Policy(String namePrefix, int niceness, int pinnedNiceness, long sliceMicros) {}
 
     // Niceness 8 gets a seventh of a contended core, and 13 the twentieth that a storage thread needs at saturation.
+    // Unless the cores are dedicated, other programs shrink that share until shards stall; see
+    // journal/fault-testing.md.
     private static final List<Policy> POLICIES = List.of(
-            new Policy("blocking-", 0, 100),
-            new Policy(LOOP_NAME_PREFIX, 0, 500),
-            new Policy("ZWorker", 8, 0),
-            new Policy("background-", 13, 0),
-            new Policy("rocksdb:", 13, 0));
+            new Policy("blocking-", 0, 0, 100),
+            new Policy(LOOP_NAME_PREFIX, 0, 0, 500),
+            new Policy("ZWorker", 8, 8, 0),
+            new Policy("background-", 5, 13, 0),
+            new Policy("rocksdb:", 5, 13, 0));
     /** The number of sched_setattr, which older C libraries do not wrap, by architecture. */
     private static final Map<String, Long> SET_ATTRIBUTES_CALLS = Map.of("amd64", 314L, "aarch64", 274L);
 
@@ -62,7 +64,7 @@ public final class ThreadScheduling {
                             "syscall",
                             callNumber,
                             threadId,
-                            encodeAttributes(arena, policy).address(),
+                            encodeAttributes(arena, policy, !loopCpus.isEmpty()).address(),
                             0);
                 }
             }
@@ -84,10 +86,10 @@ public final class ThreadScheduling {
     }
 
     /** Encodes {@code struct sched_attr} of sched_setattr(2), with the policy SCHED_OTHER. */
-    private static MemorySegment encodeAttributes(Arena arena, Policy policy) {
+    private static MemorySegment encodeAttributes(Arena arena, Policy policy, boolean isPinned) {
         MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
         attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
-        attributes.set(JAVA_INT, 16, policy.niceness());
+        attributes.set(JAVA_INT, 16, isPinned ? policy.pinnedNiceness() : policy.niceness());
         attributes.set(JAVA_LONG, 24, MICROSECONDS.toNanos(policy.sliceMicros()));
         return attributes;
     }
