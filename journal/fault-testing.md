@@ -73,6 +73,7 @@ was absent during part of the replacement. Counts are acknowledged writes and an
 | b94434d | 5 processes | 662903 | 14 | 90,000 | 171,000 | Passed |
 | b94434d | 5 processes, signals and refills | 9137 | 14 | 42,000 | 82,000 | Failed `WholeRebuildChecker` |
 | 0568d94 | 5 machines of one core | 7301 | 12 | 13,000 | 24,000 | Failed `AvailabilityChecker` |
+| 75bf7cc | The same, shortened for lack of machine time, and run by the author of the fixes | 7301 | 4 | 5,900 | 12,000 | Passed |
 
 From a5c949d on, the five processes had an 8-core virtual machine to themselves, and the nine machines had one continuous
 background run. In the run of 4fb43b0 two recording clients hung in their login to a node that had lost power, because the socket
@@ -162,6 +163,17 @@ of the benchmark alone. Half of that left no headroom: the page p99 was 0.8 s in
 So the cluster had recovered from the power loss, and the failures followed the moves of replicas. The probable cause, from reading the code and not reproduced:
 `Leader.canTransferTo` requires that the target has the log, but not that it has applied it, and a new leader serves only once it has. A replica that was just added on a
 saturated node can be far behind.
+
+We then drained and resumed nodes under overload locally: five processes, each on one core with two busy loops, and one client reading at `'latest'` for 85 s. One run each:
+
+| | `'latest'` reads answered; failed | Writes/s |
+| --- | --- | --- |
+| Before | 41; 2 | 2,122 |
+| A successor must have applied its log | 47; 1 | 2,080 |
+| And storage threads at niceness 5 instead of 13 | 78; 0 | 2,960 |
+
+So the starved storage threads probably mattered more than the choice of successor, although this never showed the outages of 40 s. Niceness 13
+now applies only with `--pin-cpus`, under which it was tuned. What 5 costs an unpinned node in tail latency is not measured.
 
 `VisibilityChecker` checked no read in the four local histories where we counted, and 385 here. Even those were an accident: the recorder listed the node states through the
 node that was cut off, which kept reporting all nodes `up`. A longer partition would raise a false alarm that way.
