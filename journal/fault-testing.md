@@ -173,7 +173,8 @@ We then drained and resumed nodes under overload locally: five processes, each o
 | And storage threads at niceness 5 instead of 13 | 78; 0 | 2,960 |
 
 So the starved storage threads probably mattered more than the choice of successor, although this never showed the outages of 40 s. Niceness 13
-now applies only with `--pin-cpus`, under which it was tuned. What 5 costs an unpinned node in tail latency is not measured.
+now applies only with `--pin-cpus`, under which it was tuned. Unpinned nodes lose nothing measurable: at 103,000 reads/s and a fifth of the data, write p99
+was 29, 18 and 21 ms at niceness 5, against 27, 22 and 21 ms at 13, side by side.
 
 `VisibilityChecker` checked no read in the four local histories where we counted, and 385 here. Even those were an accident: the recorder listed the node states through the
 node that was cut off, which kept reporting all nodes `up`. A longer partition would raise a false alarm that way.
