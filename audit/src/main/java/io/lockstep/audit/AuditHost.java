@@ -11,8 +11,8 @@ import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.protocol.view.client.ViewAuditClient;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
-import io.lockstep.sql.executor.MemoryPool;
 import java.util.List;
 
 /** The audit of one node: its workers, and the scheduler of the continuous audit. */
@@ -21,12 +21,11 @@ public final class AuditHost {
 
     private AuditHost() {}
 
-    public static void start(NodeRuntime runtime, ClusterView cluster, long memoryBudgetBytes) {
+    public static void start(NodeRuntime runtime, ClusterView cluster, MemoryPool memory) {
         // Prometheus detects the first difference only if it has scraped the counter at zero.
         for (String outcome : List.of("equal", "different", "failed")) {
             runtime.metrics().counter(RelationAudit.OUTCOME_METRIC, "outcome", outcome);
         }
-        MemoryPool memory = new MemoryPool(memoryBudgetBytes);
         for (int i = 0; i < AuditPlacement.WORKERS_PER_NODE; i++) {
             int lane = Service.AUDIT.lane() + i;
             EventLoop loop = runtime.loop(lane);

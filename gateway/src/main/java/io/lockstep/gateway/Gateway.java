@@ -3,6 +3,7 @@ package io.lockstep.gateway;
 import io.lockstep.gateway.frontend.ClientRegistry;
 import io.lockstep.gateway.frontend.LaneBackend;
 import io.lockstep.gateway.lane.CutWaiters;
+import io.lockstep.gateway.lane.GatewayMemory;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.lane.NodeResources;
@@ -11,7 +12,6 @@ import io.lockstep.gateway.lane.TokenReporter;
 import io.lockstep.gateway.lane.TurnQueue;
 import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.pgwire.BufferPool;
-import io.lockstep.pgwire.PgConnection;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.audit.AuditClient;
 import io.lockstep.protocol.cluster.ClusterView;
@@ -26,7 +26,6 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Privilege;
-import io.lockstep.sql.executor.MemoryPool;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -37,7 +36,7 @@ public final class Gateway {
     /** The administrator of a new cluster. */
     public static final String BOOTSTRAP_USER = "lockstep";
 
-    private static final long BYTES_PER_TABLE_SCAN = 4 << 20;
+    private static final long BYTES_PER_TABLE_SCAN = 2 << 20;
     private static final int MIN_CONCURRENT_TABLE_SCANS = 32;
 
     private final NodeRuntime runtime;
@@ -45,7 +44,6 @@ public final class Gateway {
     private final IntFunction<ViewClient> viewClients;
     private final IntFunction<ShardClient> shardClients;
     private final NodeResources resources;
-    private final Semaphore largeMessageBytes;
     private final ClientRegistry clients = new ClientRegistry();
     /** Each element is created and used by the event loop with its index. */
     private final @Nullable LaneBackend[] backends;
@@ -61,21 +59,21 @@ public final class Gateway {
             ClusterView cluster,
             IntFunction<ViewClient> viewClients,
             IntFunction<ShardClient> shardClients,
-            long memoryBytes) {
+            GatewayMemory memory) {
         this.runtime = runtime;
         this.cluster = cluster;
         this.viewClients = viewClients;
         this.shardClients = shardClients;
-        Semaphore scanPermits = new Semaphore(
-                Math.clamp(memoryBytes / BYTES_PER_TABLE_SCAN, MIN_CONCURRENT_TABLE_SCANS, Integer.MAX_VALUE));
+        Semaphore scanPermits = new Semaphore(Math.clamp(
+                memory.operators().getCapacityBytes() / BYTES_PER_TABLE_SCAN,
+                MIN_CONCURRENT_TABLE_SCANS,
+                Integer.MAX_VALUE));
         this.resources = new NodeResources(
                 new GatewayMetrics(runtime.metrics()),
-                new MemoryPool(memoryBytes / 2),
+                memory,
                 scanPermits,
                 new SequenceCache(),
                 runtime.loop(0).wallClockMicros());
-        this.largeMessageBytes =
-                new Semaphore(Math.clamp(memoryBytes / 4, 2 * PgConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
         this.backends = new LaneBackend[runtime.loopCount()];
         var _ = runtime.metrics().gauge("lockstep.gateway.connections", clients, ClientRegistry::size);
     }
@@ -93,7 +91,10 @@ public final class Gateway {
         int index = connection.lane() % backends.length;
         LaneBackend backend = backends[index];
         if (backend == null) {
-            backend = new LaneBackend(createLane(index), clients, new BufferPool(largeMessageBytes));
+            backend = new LaneBackend(
+                    createLane(index),
+                    clients,
+                    new BufferPool(resources.memory().messages()));
             backends[index] = backend;
         }
         return backend.accept(connection);

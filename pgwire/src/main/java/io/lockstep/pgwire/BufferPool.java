@@ -1,8 +1,8 @@
 package io.lockstep.pgwire;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.MemoryPool;
 import java.util.ArrayDeque;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The buffers of one event loop. A connection borrows one only while it has unprocessed input or unsent output. */
@@ -12,15 +12,15 @@ public final class BufferPool {
     private static final long MAX_POOLED_BYTES = 4 << 20;
 
     private final ArrayDeque<ByteWriter> buffers = new ArrayDeque<>();
-    private final Semaphore largeMessageBytes;
+    private final MemoryPool messageMemory;
     private long pooledBytes;
 
     /** Passes from one connection to the next, so it has already grown and is in the CPU cache. */
     private @Nullable ByteWriter spareOutput;
 
-    /** Creates a pool. The loops of a node share {@code largeMessageBytes}, which has one permit per byte. */
-    public BufferPool(Semaphore largeMessageBytes) {
-        this.largeMessageBytes = largeMessageBytes;
+    /** Creates a pool. The loops of a node share {@code messageMemory}. */
+    public BufferPool(MemoryPool messageMemory) {
+        this.messageMemory = messageMemory;
     }
 
     ByteWriter acquire() {
@@ -61,10 +61,10 @@ public final class BufferPool {
     }
 
     boolean tryReserveLargeMessage(int byteCount) {
-        return largeMessageBytes.tryAcquire(byteCount);
+        return messageMemory.tryReserve(byteCount);
     }
 
     void releaseLargeMessage(int byteCount) {
-        largeMessageBytes.release(byteCount);
+        messageMemory.release(byteCount);
     }
 }

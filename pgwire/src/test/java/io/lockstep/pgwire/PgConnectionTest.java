@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import com.ongres.scram.client.ScramClient;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlState;
 import io.netty.buffer.Unpooled;
@@ -16,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,7 @@ class PgConnectionTest implements Backend {
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.node(0).start().loop(0);
     private final DispatchQueue queue = new DispatchQueue(loop);
-    private final Semaphore largeMessageBytes = new Semaphore(1 << 20);
+    private final MemoryPool messageMemory = new MemoryPool("messages", 1 << 20);
     private ScramVerifier verifier;
     private FakeConnection socket;
     private PgConnection server;
@@ -134,7 +134,7 @@ class PgConnectionTest implements Backend {
 
         first.onClosed();
 
-        assertThat(largeMessageBytes.availablePermits()).isEqualTo(1 << 20);
+        assertThat(messageMemory.getReservedBytes()).isZero();
     }
 
     @Test
@@ -209,7 +209,7 @@ class PgConnectionTest implements Backend {
             server.onClosed();
 
             assertThat(socket.takeReplyTypes()).matches(verifier == null ? "[vRZ123nCE]*" : "v?R*E?");
-            assertThat(largeMessageBytes.availablePermits()).isEqualTo(1 << 20);
+            assertThat(messageMemory.getReservedBytes()).isZero();
         }
     }
 
@@ -258,7 +258,7 @@ class PgConnectionTest implements Backend {
 
     private void connect() {
         socket = new FakeConnection();
-        server = new PgConnection(socket, loop, queue, new BufferPool(largeMessageBytes), this);
+        server = new PgConnection(socket, loop, queue, new BufferPool(messageMemory), this);
     }
 
     private void logIn() {

@@ -15,13 +15,13 @@ import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.executor.ExecutionResources;
-import io.lockstep.sql.executor.MemoryPool;
 import io.lockstep.sql.executor.QueryExecution;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
@@ -226,7 +226,7 @@ final class ProjectorFixture {
                 plan,
                 EvaluationContext.EMPTY,
                 scans,
-                new ExecutionResources(driver.loop(0), driver.disk(), new MemoryPool(1L << 30)));
+                new ExecutionResources(driver.loop(0), driver.disk(), new MemoryPool("operators", 1L << 30)));
         List<RowPage> pages = new ArrayList<>();
         while (pages.isEmpty() || !pages.getLast().isLast()) {
             int pageCount = pages.size();

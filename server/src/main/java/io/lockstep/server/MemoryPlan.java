@@ -2,10 +2,13 @@ package io.lockstep.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.lockstep.pgwire.PgConnection;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Divides the memory limit of a node process among the roles, socket buffers, the state stores and the JVM itself. */
@@ -21,6 +24,13 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** Otherwise malloc keeps over 100 MB that RocksDB and the compiler have freed, which a small node cannot spare. */
     private static final String TRIM_OPTION = "-XX:TrimNativeHeapInterval=2000";
+
+    /** The memory pools of a node. Metrics and error messages name them in lower case. */
+    public enum Pool {
+        AUDIT,
+        CLIENT_MESSAGES,
+        QUERY_OPERATORS,
+    }
 
     /** Divides {@code totalBytes} between the views, which are in native memory, and the heap. */
     public record Shares(long totalBytes, List<Role> roles) {
@@ -45,6 +55,18 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
         public long auditBytes() {
             return totalBytes * 7 / 100;
+        }
+
+        public long getCapacityBytes(Pool pool) {
+            return switch (pool) {
+                case AUDIT -> auditBytes();
+                case CLIENT_MESSAGES -> Math.max(getBudget(Role.GATEWAY) / 4, 2L * PgConnection.MAX_MESSAGE_BYTES);
+                case QUERY_OPERATORS -> getBudget(Role.GATEWAY) / 2;
+            };
+        }
+
+        public MemoryPool createPool(Pool pool) {
+            return new MemoryPool(pool.name().toLowerCase(Locale.ROOT), getCapacityBytes(pool));
         }
 
         private static int getWeight(Role role) {

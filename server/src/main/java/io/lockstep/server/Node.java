@@ -6,6 +6,7 @@ import io.lockstep.audit.AuditHost;
 import io.lockstep.controller.ClusterBootstrap;
 import io.lockstep.controller.ControllerHost;
 import io.lockstep.gateway.Gateway;
+import io.lockstep.gateway.lane.GatewayMemory;
 import io.lockstep.projector.ProjectorHost;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Role;
@@ -16,6 +17,7 @@ import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
 import java.io.IOException;
@@ -104,14 +106,19 @@ public final class Node {
             reporter.addCaughtUpCondition(projector::isCaughtUp);
         }
         LocalViews views = startViews(cluster, reporter);
-        AuditHost.start(runtime, cluster, config.memory().auditBytes());
+        AuditHost.start(runtime, cluster, createPool(MemoryPlan.Pool.AUDIT));
         gateway = new Gateway(
                 runtime,
                 cluster,
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
-                config.memory().getBudget(Role.GATEWAY));
+                new GatewayMemory(
+                        createPool(MemoryPlan.Pool.QUERY_OPERATORS), createPool(MemoryPlan.Pool.CLIENT_MESSAGES)));
         controller = joined;
+    }
+
+    private MemoryPool createPool(MemoryPlan.Pool pool) {
+        return config.memory().createPool(pool).registerMetrics(runtime.metrics());
     }
 
     private LocalViews startViews(ClusterView cluster, StatusReporter reporter) {

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.lane;
 
-import io.lockstep.sql.executor.MemoryPool;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -10,7 +9,7 @@ import java.util.concurrent.Semaphore;
  */
 public record NodeResources(
         GatewayMetrics metrics,
-        MemoryPool queryMemory,
+        GatewayMemory memory,
         Semaphore scanPermits,
         SequenceCache sequences,
 

@@ -71,7 +71,9 @@ final class ClusterScans implements ScanProvider {
                 context,
                 scans,
                 new ExecutionResources(
-                        lane.loop(), lane.runtime().disk(), lane.resources().queryMemory()));
+                        lane.loop(),
+                        lane.runtime().disk(),
+                        lane.resources().memory().operators()));
     }
 
     /** Returns the dataflow that answers {@code query}, or null if a table's shards are the better source. */

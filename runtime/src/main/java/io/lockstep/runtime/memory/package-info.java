@@ -1,2 +1,2 @@
-/** Memory outside the Java heap. */
+/** Memory budgets, and memory outside the Java heap. */
 package io.lockstep.runtime.memory;

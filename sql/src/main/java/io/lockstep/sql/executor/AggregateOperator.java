@@ -19,8 +19,8 @@ final class AggregateOperator implements Operator {
     private final AggregateDefinition definition;
     private final Operator input;
     private final int depth;
-    private final MemoryPool.Reservation groupMemory;
-    private final MemoryPool.Reservation resultMemory;
+    private final OperatorMemory groupMemory;
+    private final OperatorMemory resultMemory;
     private final ByteWriter keyBuffer = new ByteWriter();
     private final Map<Integer, SortedArguments> sortedArgumentsBySlot = new TreeMap<>();
     private final Operator overflowOutput = new ConcatOperator(this::aggregateNextPartition);

@@ -2,6 +2,7 @@ package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryPool;
 import java.util.concurrent.Executor;
 
 /**

@@ -33,8 +33,8 @@ final class ExecutionTask {
         return spillFile;
     }
 
-    MemoryPool.Reservation createReservation() {
-        return resources.memory().createReservation();
+    OperatorMemory createReservation() {
+        return new OperatorMemory(resources.memory());
     }
 
     void startSlice() {

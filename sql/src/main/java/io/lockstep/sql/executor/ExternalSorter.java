@@ -20,7 +20,7 @@ final class ExternalSorter implements Operator {
     private static final Comparator<Entry> ORDER = (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
     private final ExecutionTask task;
-    private final MemoryPool.Reservation memory;
+    private final OperatorMemory memory;
     private final long rowLimit;
     private final PriorityQueue<RunHead> heads = new PriorityQueue<>(Comparator.comparing(RunHead::entry, ORDER));
     private final ArrayDeque<SpillRun> runsWithoutHead = new ArrayDeque<>();

@@ -27,7 +27,7 @@ final class JoinHashTable {
     private int indexedBytes;
 
     /** Appends an entry if {@code memory} allows it. */
-    boolean tryAdd(byte[] key, byte[] row, MemoryPool.Reservation memory) {
+    boolean tryAdd(byte[] key, byte[] row, OperatorMemory memory) {
         long entryBytes = (long) KEY_OFFSET + key.length + row.length;
         // The array has unused capacity, and each entry has up to two buckets.
         if (entries.size() + entryBytes > MAX_BYTES || !memory.tryGrow(entryBytes * 3 / 2 + 2 * Integer.BYTES)) {

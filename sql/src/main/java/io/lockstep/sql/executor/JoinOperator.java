@@ -19,7 +19,7 @@ final class JoinOperator implements Operator {
     private final Operator left;
     private final Operator right;
     private final int depth;
-    private final MemoryPool.Reservation memory;
+    private final OperatorMemory memory;
     private final ByteWriter keyBuffer = new ByteWriter();
     private JoinHashTable table = new JoinHashTable();
     private @Nullable Partitions partitions;

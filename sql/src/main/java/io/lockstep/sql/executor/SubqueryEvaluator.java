@@ -28,7 +28,7 @@ final class SubqueryEvaluator implements Evaluator {
     private final Expression.Subquery subquery;
     private final Evaluator[] arguments;
     private final OperatorFactory operators;
-    private final MemoryPool.Reservation memory;
+    private final OperatorMemory memory;
     private final List<@Nullable Object> values = new ArrayList<>();
     private Object @Nullable [] currentArguments;
     private @Nullable Operator running;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -179,7 +180,7 @@ class QueryExecutionTest {
     /** Returns the formatted rows, after checking that the execution released its memory and sources. */
     private List<String> executePlan(Plan plan, long memoryBytes) {
         long initialWrittenBytes = simulation.node(0).disk().writtenBytes();
-        MemoryPool memory = new MemoryPool(memoryBytes);
+        MemoryPool memory = new MemoryPool("operators", memoryBytes);
         QueryExecution execution = new QueryExecution(
                 plan,
                 EvaluationContext.EMPTY,

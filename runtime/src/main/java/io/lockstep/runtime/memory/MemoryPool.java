@@ -1,0 +1,181 @@
+package io.lockstep.runtime.memory;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.runtime.Cancellable;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * A named budget in bytes. It only counts: its users allocate the memory themselves. An empty pool grants a request of
+ * any size, so that one item larger than the capacity still makes progress, alone. Thread-safe, and lock-free while no
+ * request waits.
+ */
+public final class MemoryPool {
+    private final String name;
+    private final long capacityBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    /** In arrival order, and guarded by itself. */
+    private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+
+    private volatile int waiterCount;
+
+    public MemoryPool(String name, long capacityBytes) {
+        checkArgument(capacityBytes >= 0, "capacityBytes of pool %s is %s", name, capacityBytes);
+        this.name = name;
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Exports the capacity, the reserved bytes and the number of waiting requests, and returns this pool. */
+    public MemoryPool registerMetrics(MeterRegistry metrics) {
+        Gauge.builder("lockstep.memory.capacity.bytes", this::getCapacityBytes)
+                .tag("pool", name)
+                .register(metrics);
+        Gauge.builder("lockstep.memory.reserved.bytes", this::getReservedBytes)
+                .tag("pool", name)
+                .register(metrics);
+        Gauge.builder("lockstep.memory.waiters", () -> waiterCount)
+                .tag("pool", name)
+                .register(metrics);
+        return this;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
+    public long getReservedBytes() {
+        return reservedBytes.get();
+    }
+
+    public long getAvailableBytes() {
+        return Math.max(0, capacityBytes - reservedBytes.get());
+    }
+
+    /** Returns whether a request is waiting, in which case holders that can spill or evict should do so. */
+    public boolean hasWaiters() {
+        return waiterCount > 0;
+    }
+
+    /** Returns an empty reservation. */
+    public MemoryReservation createReservation() {
+        return new MemoryReservation(this, 0);
+    }
+
+    /** Reserves {@code byteCount} if the pool has room or is empty, and no earlier request is waiting. */
+    public boolean tryReserve(long byteCount) {
+        return byteCount == 0 || (waiterCount == 0 && tryAdd(byteCount));
+    }
+
+    /** Counts memory that is already allocated, even beyond the capacity. Later requests then fail or wait. */
+    public void forceReserve(long byteCount) {
+        checkByteCount(byteCount);
+        reservedBytes.addAndGet(byteCount);
+    }
+
+    public void release(long byteCount) {
+        checkByteCount(byteCount);
+        long remainingBytes = reservedBytes.addAndGet(-byteCount);
+        checkState(remainingBytes >= 0, "pool %s released %s bytes more than it reserved", name, -remainingBytes);
+        if (waiterCount > 0) {
+            grantWaiters();
+        }
+    }
+
+    /**
+     * Waits in arrival order for {@code byteCount}, then passes the reservation to {@code onReserved} in a later task
+     * of {@code loop}. To avoid deadlock, the caller must not hold memory of this pool that it releases only after
+     * this request is granted.
+     *
+     * @return cancels the request, if called on {@code loop} before {@code onReserved} has run
+     */
+    public Cancellable reserveWhenAvailable(long byteCount, Executor loop, Consumer<MemoryReservation> onReserved) {
+        checkByteCount(byteCount);
+        Waiter waiter = new Waiter(byteCount, loop, onReserved);
+        synchronized (waiters) {
+            waiters.add(waiter);
+            waiterCount = waiters.size();
+        }
+        grantWaiters();
+        return waiter;
+    }
+
+    @Override
+    public String toString() {
+        return "memory pool \"" + name + "\" (" + reservedBytes + " of " + capacityBytes + " bytes reserved)";
+    }
+
+    private boolean tryAdd(long byteCount) {
+        checkByteCount(byteCount);
+        while (true) {
+            long currentBytes = reservedBytes.get();
+            if (currentBytes > 0 && byteCount > capacityBytes - currentBytes) {
+                return false;
+            }
+            if (reservedBytes.compareAndSet(currentBytes, currentBytes + byteCount)) {
+                return true;
+            }
+        }
+    }
+
+    private void grantWaiters() {
+        List<Waiter> granted = new ArrayList<>();
+        synchronized (waiters) {
+            while (!waiters.isEmpty() && tryAdd(waiters.getFirst().byteCount)) {
+                granted.add(waiters.removeFirst());
+            }
+            waiterCount = waiters.size();
+        }
+        granted.forEach(waiter -> waiter.loop.execute(waiter::deliverReservation));
+    }
+
+    private void checkByteCount(long byteCount) {
+        checkArgument(byteCount >= 0, "byteCount for pool %s is %s", name, byteCount);
+    }
+
+    private final class Waiter implements Cancellable {
+        private final long byteCount;
+        private final Executor loop;
+        private final Consumer<MemoryReservation> onReserved;
+
+        /** Used only on {@code loop}. */
+        private boolean isCancelled;
+
+        Waiter(long byteCount, Executor loop, Consumer<MemoryReservation> onReserved) {
+            this.byteCount = byteCount;
+            this.loop = loop;
+            this.onReserved = onReserved;
+        }
+
+        void deliverReservation() {
+            if (isCancelled) {
+                release(byteCount);
+            } else {
+                onReserved.accept(new MemoryReservation(MemoryPool.this, byteCount));
+            }
+        }
+
+        @Override
+        public void cancel() {
+            isCancelled = true;
+            synchronized (waiters) {
+                waiters.remove(this);
+                waiterCount = waiters.size();
+            }
+            grantWaiters();
+        }
+    }
+}
