@@ -27,7 +27,7 @@ import java.security.SecureRandom;
  */
 final class PeerProtocol {
     static final int MAGIC = 0x4C4B5350;
-    static final short VERSION = 3;
+    static final short VERSION = 4;
     static final int PREAMBLE_BYTES = 8;
     static final int NONCE_BYTES = 16;
     static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
