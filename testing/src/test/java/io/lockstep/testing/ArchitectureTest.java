@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.lockstep.sql.plan.AccessPath;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -79,6 +80,17 @@ class ArchitectureTest {
                         "java.nio.channels..",
                         "io.netty.channel..",
                         "org.rocksdb..")
+                .check(CLASSES);
+    }
+
+    /** A residual filter is correct only together with its key ranges, so plans keep the whole filter. */
+    @Test
+    void onlyReadersOfKeyRangesUseResidualFilters() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.(RowFinder\\$CompiledPath|IndexAccess|TableScans)")
+                .should()
+                .callMethod(AccessPath.class, "residual")
                 .check(CLASSES);
     }
 

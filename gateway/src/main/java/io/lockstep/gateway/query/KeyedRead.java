@@ -17,6 +17,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ final class KeyedRead {
     KeyedRead(Catalog catalog, Plan plan) {
         remainder = replaceScanQueries(plan, query -> {
             Expression shardKey = query.scan() instanceof Plan.TableScan scan
-                    ? query.getAccessPath(scan.table().getPrimaryKeyOrder()).getPartitionKey()
+                    ? ShardKeyFilter.split(scan.table(), query.filter()).value()
                     : null;
             if (shardKey == null) {
                 return null;

@@ -33,9 +33,8 @@ final class ShardKeyUpdate {
             values.add(new Expression.Parameter(parameterCount + values.size(), column.type()));
         }
         update.assignments().forEach(assignment -> updatedRow.set(assignment.column(), assignment.value()));
-        delete = prepareWrite(
-                catalog,
-                new WritePlan.Delete(table.id(), update.shardKey(), update.filter(), update.access(), updatedRow));
+        delete =
+                prepareWrite(catalog, new WritePlan.Delete(table.id(), update.shardKey(), update.filter(), updatedRow));
         insert = prepareWrite(
                 catalog,
                 new WritePlan.Insert(

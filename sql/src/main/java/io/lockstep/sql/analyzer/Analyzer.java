@@ -15,6 +15,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.Statement;
@@ -145,7 +146,7 @@ public final class Analyzer {
         }
         if (query != null && query.scan() instanceof Plan.TableScan scan) {
             Expression shardKey =
-                    query.getAccessPath(scan.table().getPrimaryKeyOrder()).getPartitionKey();
+                    ShardKeyFilter.split(scan.table(), query.filter()).value();
             if (shardKey != null && Expressions.isDeterministic(shardKey)) {
                 return new WritePlan.Lock(scan.table().id(), shardKey);
             }

@@ -8,12 +8,11 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
-import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.plan.TableAccess;
+import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.Statement;
@@ -102,9 +101,9 @@ final class ModificationBinder {
         ParameterHoister hoister =
                 new ParameterHoister(analysis.getParameterTypes().size());
         Expression keyColumn = Plans.getColumnReferences(input).get(table.getShardKeyColumn());
-        AccessPath keyPath = AccessPath.analyze(table.getPrimaryKeyOrder().subList(0, 1), where, List.of());
-        List<Expression> residual = Expressions.splitConjuncts(keyPath.residual());
-        Expression singleKey = keyPath.getPartitionKey();
+        ShardKeyFilter filter = ShardKeyFilter.split(table, where);
+        List<Expression> residual = filter.otherConjuncts();
+        Expression singleKey = filter.value();
         if (singleKey != null) {
             return new Command.Write(
                     createPlan(List.of(hoister.hoistShardKey(singleKey)), residual, hoister),
@@ -113,9 +112,9 @@ final class ModificationBinder {
         }
         // A volatile conjunct must be evaluated only once per row, here by the shard.
         Plan keys = new Plan.Distinct(
-                keyPath.prefix().isEmpty()
+                filter.valueArray() == null
                         ? new Plan.Project(Plans.addFilter(input, removeVolatile(residual)), List.of(keyColumn))
-                        : selectElements(keyPath.prefix().getFirst().value()));
+                        : selectElements(filter.valueArray()));
         WritePlan plan = createPlan(
                 List.of(hoister.addParameter(Plans.getColumnReferences(keys).getFirst())), residual, hoister);
         return createRepeatedWrite(plan, keys, hoister);
@@ -166,17 +165,11 @@ final class ModificationBinder {
         }
         conjuncts.addAll(hoister.hoistAll(residual));
         Expression filter = Expressions.combineConjuncts(conjuncts);
-        TableAccess access = TableAccess.choose(table, filter, List.of());
         List<Expression> outputs = hoister.hoistReturning(returning.values());
         return assignments.isEmpty()
-                ? new WritePlan.Delete(table.id(), keyValues.getFirst(), filter, access, outputs)
+                ? new WritePlan.Delete(table.id(), keyValues.getFirst(), filter, outputs)
                 : new WritePlan.Update(
-                        table.id(),
-                        keyValues.getFirst(),
-                        filter,
-                        access,
-                        hoister.hoistAssignments(assignments),
-                        outputs);
+                        table.id(), keyValues.getFirst(), filter, hoister.hoistAssignments(assignments), outputs);
     }
 
     private static List<Expression> removeVolatile(List<Expression> conjuncts) {

@@ -46,6 +46,15 @@ final class AccessPathAnalyzer {
                 !isForward && !isBackward);
     }
 
+    ShardKeyFilter splitShardKey() {
+        boolean hasValue = !keys.isEmpty() && extendPrefix(keys.getFirst(), false);
+        boolean hasValueArray = !keys.isEmpty() && !hasValue && extendPrefix(keys.getFirst(), true);
+        return new ShardKeyFilter(
+                hasValue ? prefix.getFirst().value() : null,
+                hasValueArray ? prefix.getFirst().value() : null,
+                List.copyOf(conjuncts));
+    }
+
     private boolean extendPrefix(SortKey key, boolean isList) {
         for (int i = 0; i < conjuncts.size(); i++) {
             Expression value = switch (conjuncts.get(i)) {

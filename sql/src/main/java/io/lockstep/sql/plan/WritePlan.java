@@ -31,18 +31,17 @@ public sealed interface WritePlan {
             List<Expression> returning)
             implements WritePlan {}
 
-    /** Updates the rows that match {@code filter}, which {@code access} finds. Assignments read the old row. */
+    /** Updates the rows that match {@code filter}. Assignments read the old row. */
     record Update(
             int tableId,
             Expression shardKey,
             Expression filter,
-            TableAccess access,
             List<Assignment> assignments,
             List<Expression> returning)
             implements WritePlan {}
 
-    /** Deletes the rows that match {@code filter}, which {@code access} finds. */
-    record Delete(int tableId, Expression shardKey, Expression filter, TableAccess access, List<Expression> returning)
+    /** Deletes the rows that match {@code filter}. */
+    record Delete(int tableId, Expression shardKey, Expression filter, List<Expression> returning)
             implements WritePlan {}
 
     /** Only takes the lock, for the SELECT FOR UPDATE that follows it. */

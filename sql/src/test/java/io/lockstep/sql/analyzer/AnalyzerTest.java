@@ -11,6 +11,7 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.PlanPrinter;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.TableAccess;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
@@ -111,7 +112,10 @@ final class AnalyzerTest {
         Command.Write write = (Command.Write) schema.bind("DELETE FROM o WHERE $1 = cid AND id = 2", SqlType.SMALLINT)
                 .command();
         assertThat(write.source()).isNull();
-        assertThat(((WritePlan.Delete) write.plan()).access().path().isPointLookup())
+        WritePlan.Delete delete = (WritePlan.Delete) write.plan();
+        assertThat(TableAccess.choose(schema.getCatalog().getTable(delete.tableId()), delete.filter(), List.of())
+                        .path()
+                        .isPointLookup())
                 .isTrue();
     }
 

@@ -39,6 +39,8 @@ final class SqlCompatibilityIT {
         "queries, extended",
         "writes, simple",
         "writes, extended",
+        "key-ranges, simple",
+        "key-ranges, extended",
         "schema-changes, extended",
         "edge-cases, simple"
     })

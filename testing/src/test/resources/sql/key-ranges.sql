@@ -1,0 +1,27 @@
+CREATE TABLE single (id int PRIMARY KEY);
+INSERT INTO single VALUES (1);
+DELETE FROM single WHERE id > 100;
+SELECT * FROM single;
+
+CREATE TABLE ranged (k int, s int, v bigint, PRIMARY KEY (k, s));
+INSERT INTO ranged SELECT k, s, 0 FROM generate_series(1, 6) k, generate_series(1, 2) s;
+UPDATE ranged SET v = v + 1 WHERE k > 100;
+UPDATE ranged SET v = v + 2 WHERE k < 0;
+UPDATE ranged SET v = v + 4 WHERE k >= 3 AND k <= 4;
+UPDATE ranged SET v = v + 8 WHERE k BETWEEN 2 AND 3 AND s > 1;
+UPDATE ranged SET v = v + 16 WHERE 4 < k;
+UPDATE ranged SET v = v + 32 WHERE k > 2 AND k > 4;
+UPDATE ranged SET v = v + 64 WHERE k > NULL;
+UPDATE ranged SET v = v + 128 WHERE k > 2.5;
+UPDATE ranged SET v = v + 256 WHERE (k, s) > (4, 1);
+UPDATE ranged SET v = v + 512 WHERE k IN (1, 5) AND k > 2;
+UPDATE ranged SET v = v + 1024 WHERE k = 1 AND k > 1;
+UPDATE ranged SET v = v + 2048 WHERE k = 1 AND k = 2;
+UPDATE ranged SET v = v + 4096 WHERE (k = 1 OR k = 4) AND k < 3;
+UPDATE ranged SET v = v + 8192 WHERE k > (SELECT min(k) FROM ranged) AND v >= 0;
+SELECT * FROM ranged ORDER BY k, s;
+DELETE FROM ranged WHERE k > 5;
+DELETE FROM ranged WHERE k BETWEEN 2 AND 3 AND s = 1;
+DELETE FROM ranged WHERE k <= 1 AND s = 2 RETURNING k, s;
+SELECT * FROM ranged ORDER BY k, s;
+DROP TABLE single, ranged;
