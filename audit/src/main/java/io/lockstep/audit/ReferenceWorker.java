@@ -8,6 +8,7 @@ import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -135,6 +136,7 @@ final class ReferenceWorker {
                 context.loop(),
                 context.runtime().disk(),
                 context.memory(),
+                TuningConfig.DEFAULT,
                 context.getExecutor(job.isBackground()),
                 job.isBackground() ? BACKGROUND_SLICE_WORK_UNITS : DETAILED_SLICE_WORK_UNITS);
         return new QueryExecution(fragment, EvaluationContext.EMPTY, this::openScan, resources);

@@ -23,6 +23,7 @@ import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Privilege;
@@ -59,7 +60,8 @@ public final class Gateway {
             ClusterView cluster,
             IntFunction<ViewClient> viewClients,
             IntFunction<ShardClient> shardClients,
-            GatewayMemory memory) {
+            GatewayMemory memory,
+            TuningConfig tuning) {
         this.runtime = runtime;
         this.cluster = cluster;
         this.viewClients = viewClients;
@@ -73,6 +75,7 @@ public final class Gateway {
                 memory,
                 scanPermits,
                 new SequenceCache(),
+                tuning,
                 runtime.loop(0).wallClockMicros());
         this.backends = new LaneBackend[runtime.loopCount()];
         var _ = runtime.metrics().gauge("lockstep.gateway.connections", clients, ClientRegistry::size);

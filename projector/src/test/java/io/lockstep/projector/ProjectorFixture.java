@@ -15,6 +15,7 @@ import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
@@ -226,7 +227,8 @@ final class ProjectorFixture {
                 plan,
                 EvaluationContext.EMPTY,
                 scans,
-                new ExecutionResources(driver.loop(0), driver.disk(), new MemoryPool("operators", 1L << 30)));
+                new ExecutionResources(
+                        driver.loop(0), driver.disk(), new MemoryPool("operators", 1L << 30), TuningConfig.DEFAULT));
         List<RowPage> pages = new ArrayList<>();
         while (pages.isEmpty() || !pages.getLast().isLast()) {
             int pageCount = pages.size();

@@ -113,7 +113,8 @@ public final class Node {
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 new GatewayMemory(
-                        createPool(MemoryPlan.Pool.QUERY_OPERATORS), createPool(MemoryPlan.Pool.CLIENT_MESSAGES)));
+                        createPool(MemoryPlan.Pool.QUERY_OPERATORS), createPool(MemoryPlan.Pool.CLIENT_MESSAGES)),
+                config.tuning());
         controller = joined;
     }
 
@@ -126,7 +127,7 @@ public final class Node {
             return LocalViews.NONE;
         }
         ViewHost views =
-                new ViewHost(runtime, cluster, reporter, stores, config.memory().getBudget(Role.VIEW));
+                new ViewHost(runtime, cluster, reporter, stores, config.memory().getBudget(Role.VIEW), config.tuning());
         reporter.addCaughtUpCondition(views::isCaughtUp);
         return views;
     }

@@ -4,6 +4,7 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationOptions;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 
@@ -21,7 +22,8 @@ public record NodeConfig(
         ClusterSettings initialSettings,
         Catalog initialCatalog,
         MemoryPlan.Shares memory,
-        ReplicationOptions replication) {
+        ReplicationOptions replication,
+        TuningConfig tuning) {
     NodeConfig withShardLaneCount(int count) {
         return new NodeConfig(
                 descriptor.withShardLaneCount(count),
@@ -30,7 +32,8 @@ public record NodeConfig(
                 initialSettings,
                 initialCatalog,
                 memory,
-                replication);
+                replication,
+                tuning);
     }
 
     public boolean hasRole(Role role) {

@@ -9,6 +9,7 @@ import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.read.ReadService;
 import io.lockstep.view.replica.MemoryBudget;
@@ -25,12 +26,13 @@ public final class ViewHost implements LocalViews {
             ClusterView cluster,
             StatusReporter reporter,
             StateStoreFactory stores,
-            long memoryBudgetBytes) {
+            long memoryBudgetBytes,
+            TuningConfig tuning) {
         EventLoop loop = runtime.loop(Service.VIEW.lane());
         var memory = new MemoryBudget(memoryBudgetBytes);
         var published = new PublishedReplicas(
                 (tables, cause) -> loop.execute(() -> requireNonNull(writer).onCorruption(tables, cause)));
-        readService = new ReadService(runtime, cluster, published, memory.getReclaimer());
+        readService = new ReadService(runtime, cluster, published, memory.getReclaimer(), tuning);
         loop.execute(() -> {
             var started = new ViewWriter(runtime, cluster, stores, memory, published, readService::onCutPublished);
             reporter.addProgressSource(started::listProgress);

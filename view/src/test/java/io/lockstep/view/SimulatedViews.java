@@ -24,6 +24,7 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ViewClient;
 import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
@@ -84,7 +85,8 @@ final class SimulatedViews {
                 cluster,
                 createReporter(nodeId),
                 simulation.node(nodeId).stateStores(),
-                memoryBytes);
+                memoryBytes,
+                TuningConfig.DEFAULT);
         hosts.put(nodeId, host);
         clients.put(nodeId, new RoutingViewClient(runtime, 0, cluster, host));
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.lockstep.cli.node.ByteSizeConverter;
 import io.lockstep.cli.node.ClusterShapeOptions;
 import io.lockstep.cli.node.DataLossOption;
+import io.lockstep.cli.node.TuningOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,6 +71,9 @@ public final class ClusterCommand {
 
         @Mixin
         DataLossOption dataLoss;
+
+        @Mixin
+        TuningOption tuning;
 
         @Override
         public Integer call() throws IOException, InterruptedException {

@@ -164,6 +164,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     DataLossOption dataLoss;
 
+    @Mixin
+    TuningOption tuning;
+
     @Option(names = "--print-jvm-options", hidden = true)
     boolean printsJvmOptions;
 
@@ -214,7 +217,8 @@ public final class NodeCommand implements Callable<Integer> {
                 Gateway.createInitialCatalog(readSecret("password", passwordFile), new SecureRandom()),
                 memory.shares(),
                 dataLoss.applyTo(
-                        ReplicationOptions.forMemoryBudget(memory.shares().replicationBytes())));
+                        ReplicationOptions.forMemoryBudget(memory.shares().replicationBytes())),
+                tuning.toConfig());
         PeerSettings peers = new PeerSettings(
                 nodeId,
                 descriptor.peerAddress(),

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.lane;
 
+import io.lockstep.runtime.TuningConfig;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -12,5 +13,6 @@ public record NodeResources(
         GatewayMemory memory,
         Semaphore scanPermits,
         SequenceCache sequences,
+        TuningConfig tuning,
 
         long startTimeMicros) {}

@@ -73,7 +73,8 @@ final class ClusterScans implements ScanProvider {
                 new ExecutionResources(
                         lane.loop(),
                         lane.runtime().disk(),
-                        lane.resources().memory().operators()));
+                        lane.resources().memory().operators(),
+                        lane.resources().tuning()));
     }
 
     /** Returns the dataflow that answers {@code query}, or null if a table's shards are the better source. */
@@ -168,7 +169,7 @@ final class ClusterScans implements ScanProvider {
                 requireNonNull(cut),
                 PortableContext.capture(context, context.parameters(), true),
                 _ -> true,
-                TableScans.Prefetch.CLUSTER);
+                TableScans.Prefetch.forCluster(lane.resources().tuning()));
     }
 
     private boolean hasLockedRows(ScanQuery query) {

@@ -72,7 +72,7 @@ final class BulkWriter {
             openBatches[shardId] = batch;
         }
         batch.add(shardKey, row);
-        if (!batch.isFull()) {
+        if (batch.sizeBytes() < session.lane().resources().tuning().bulkBatchBytes()) {
             return Futures.DONE;
         }
         sealBatch(shardId);

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** One execution of {@code COPY FROM STDIN}. The connection is read only while the writer can take more rows. */
 public final class CopyIn implements CopyInHandler {
-    private static final int ROWS_PER_SLICE = 1024;
 
     private final Session session;
     private final CopyDecoder decoder;
@@ -83,7 +82,7 @@ public final class CopyIn implements CopyInHandler {
         session.cancellation().throwIfCancelled();
         for (Object[] row = decoder.readRow(); row != null; row = decoder.readRow()) {
             pendingStep = writer.addRow(row);
-            if (++sliceRowCount % ROWS_PER_SLICE == 0) {
+            if (++sliceRowCount % session.lane().resources().tuning().copySliceRows() == 0) {
                 pendingStep = pendingStep.thenCompose(_ -> session.yieldLoop());
             }
             if (!Futures.hasSucceeded(pendingStep)) {

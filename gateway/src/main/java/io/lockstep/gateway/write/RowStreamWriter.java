@@ -6,6 +6,7 @@ import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.storage.ByteKey;
@@ -21,10 +22,7 @@ import org.jspecify.annotations.Nullable;
  * {@code per_key} statement is handed to a {@link BulkWriter}, which commits as it goes.
  */
 final class RowStreamWriter {
-    /** A block can still roll back a statement of this size. Outside a block nothing is gained by waiting as long. */
-    private static final int BLOCK_BUFFER_ROWS = 4096;
 
-    private static final int AUTOCOMMIT_BUFFER_ROWS = 256;
     private static final long BUFFER_BYTES = 4 << 20;
 
     private record KeyedRow(ByteKey shardKey, Object[] values) {}
@@ -46,8 +44,10 @@ final class RowStreamWriter {
         this.parameters = parameters;
         this.upsertKeys = write.createUpsertKeys();
         this.allowsBulk = session.settings().isPerKey() && !write.returnsRows();
-        this.maxBufferedRows =
-                allowsBulk && !session.transaction().isInBlock() ? AUTOCOMMIT_BUFFER_ROWS : BLOCK_BUFFER_ROWS;
+        TuningConfig tuning = session.lane().resources().tuning();
+        this.maxBufferedRows = allowsBulk && !session.transaction().isInBlock()
+                ? tuning.autocommitBufferRows()
+                : tuning.blockBufferRows();
     }
 
     CompletableFuture<WriteOutcome> writeAll(RowSource source) {

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the parameter rows of one shard for {@link ShardClient#executeBatch}. */
 public final class ParameterBatch {
-    private static final int TARGET_BYTES = 64 << 10;
 
     private final ByteWriter rows = new ByteWriter(1024);
     private final Set<byte[]> shardKeys = new TreeSet<>(Arrays::compareUnsigned);
@@ -26,11 +25,6 @@ public final class ParameterBatch {
 
     public int sizeBytes() {
         return rows.size();
-    }
-
-    /** Returns whether the batch is large enough to send. */
-    public boolean isFull() {
-        return rows.size() >= TARGET_BYTES;
     }
 
     byte[] toPackedRows() {

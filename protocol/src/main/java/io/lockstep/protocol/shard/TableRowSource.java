@@ -107,7 +107,8 @@ final class TableRowSource implements RowSource {
         private final int shardId;
         private byte[] fromKey;
         private byte[] toKey;
-        private int pageBytes = ScanRequest.SMALL_PAGE_BYTES;
+        private int pageBytes =
+                Math.min(ScanRequest.SMALL_PAGE_BYTES, scans.prefetch().pageBytes());
         private long rowCount;
         private Cancellable call = Cancellable.NONE;
 

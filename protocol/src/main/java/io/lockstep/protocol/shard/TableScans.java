@@ -2,6 +2,7 @@ package io.lockstep.protocol.shard;
 
 import com.google.common.math.LongMath;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.executor.ColumnDecoder;
@@ -33,14 +34,17 @@ public record TableScans(
 
     /** How many full pages are requested or buffered at a time, and how many stored bytes each covers. */
     public record Prefetch(int pageCount, int pageBytes) {
-        /** Keeps many nodes busy. */
-        public static final Prefetch CLUSTER = new Prefetch(8, 1 << 20);
 
         /** Keeps one event loop supplied from its own node. */
         public static final Prefetch LOCAL = new Prefetch(2, 1 << 20);
 
         /** Occupies a core for only a fraction of a millisecond at a time. */
         public static final Prefetch MINIMAL = new Prefetch(1, 64 << 10);
+
+        /** Keeps many nodes busy. */
+        public static Prefetch forCluster(TuningConfig tuning) {
+            return new Prefetch(8, tuning.scanPageBytes());
+        }
     }
 
     /** See {@link ScanProvider#openScan}. */

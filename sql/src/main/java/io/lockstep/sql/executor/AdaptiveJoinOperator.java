@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.FilterPushdown;
@@ -22,6 +23,7 @@ final class AdaptiveJoinOperator implements Operator {
     private final Plan.Join plan;
     private final InputFactory inputs;
     private final BinaryOperator<Operator> joiner;
+    private final TuningConfig tuning;
     private final PrefetchOperator left;
     private @Nullable PrefetchOperator right;
     private @Nullable Operator output;
@@ -32,11 +34,12 @@ final class AdaptiveJoinOperator implements Operator {
         Operator createInput(Plan input, List<Expression> keys);
     }
 
-    AdaptiveJoinOperator(Plan.Join plan, InputFactory inputs, BinaryOperator<Operator> joiner) {
+    AdaptiveJoinOperator(Plan.Join plan, InputFactory inputs, BinaryOperator<Operator> joiner, TuningConfig tuning) {
         this.plan = plan;
         this.inputs = inputs;
         this.joiner = joiner;
-        this.left = new PrefetchOperator(inputs.createInput(plan.left(), plan.leftKeys()));
+        this.tuning = tuning;
+        this.left = new PrefetchOperator(inputs.createInput(plan.left(), plan.leftKeys()), tuning.keyListLength());
     }
 
     static boolean isApplicable(Plan.Join plan) {
@@ -58,7 +61,7 @@ final class AdaptiveJoinOperator implements Operator {
             return joiner.apply(left, createFilteredInput(plan.right(), plan.rightKeys(), left, plan.left()));
         }
         if (right == null) {
-            right = new PrefetchOperator(inputs.createInput(plan.right(), plan.rightKeys()));
+            right = new PrefetchOperator(inputs.createInput(plan.right(), plan.rightKeys()), tuning.keyListLength());
         }
         if (plan.kind() == Plan.JoinKind.INNER && right.prefetchAll() && isRepeatable(plan.left())) {
             left.close();
@@ -84,7 +87,7 @@ final class AdaptiveJoinOperator implements Operator {
             if (keys.get(i) instanceof Expression.Column
                     && type.hasCanonicalValues()
                     && !type.isArray()
-                    && values.size() <= KeyListLimits.computeMaxLength(input, conjuncts)) {
+                    && values.size() <= KeyListLimits.computeMaxLength(input, conjuncts, tuning)) {
                 conjuncts.add(new Expression.ArrayComparison(
                         ComparisonOperator.EQUAL,
                         keys.get(i),

@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -27,6 +28,10 @@ final class ExecutionTask {
 
     EvaluationContext context() {
         return context;
+    }
+
+    TuningConfig tuning() {
+        return resources.tuning();
     }
 
     SpillFile spillFile() {

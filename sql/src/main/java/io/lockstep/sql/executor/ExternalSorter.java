@@ -13,13 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts rows by key bytes, merging sorted runs from disk if they exceed memory. Add all rows, then read them. */
 final class ExternalSorter implements Operator {
-    /** Larger buffers are sorted off the loop. */
-    private static final int MAX_INLINE_SORT_ROWS = 4096;
 
     private static final int ENTRY_OVERHEAD_BYTES = 64;
     private static final Comparator<Entry> ORDER = (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
     private final ExecutionTask task;
+    private final int maxInlineRows;
     private final OperatorMemory memory;
     private final long rowLimit;
     private final PriorityQueue<RunHead> heads = new PriorityQueue<>(Comparator.comparing(RunHead::entry, ORDER));
@@ -43,6 +42,7 @@ final class ExternalSorter implements Operator {
     /** Creates a sorter whose caller reads at most {@code rowLimit} rows. */
     ExternalSorter(ExecutionTask task, long rowLimit) {
         this.task = task;
+        this.maxInlineRows = task.tuning().inlineSortRows();
         this.memory = task.createReservation();
         this.rowLimit = rowLimit;
     }
@@ -74,7 +74,7 @@ final class ExternalSorter implements Operator {
         if (!memory.tryGrow(estimateEntryBytes(entry))) {
             runsWithoutHead.add(new SpillRun(task));
             sortBuffer();
-        } else if (buffer.size() == MAX_INLINE_SORT_ROWS && rowLimit <= MAX_INLINE_SORT_ROWS / 2) {
+        } else if (buffer.size() == maxInlineRows && rowLimit <= maxInlineRows / 2) {
             discardRowsBeyondLimit();
         }
     }
@@ -120,7 +120,7 @@ final class ExternalSorter implements Operator {
 
     private void sortBuffer() {
         List<Entry> entries = buffer;
-        if (entries.size() <= MAX_INLINE_SORT_ROWS) {
+        if (entries.size() <= maxInlineRows) {
             entries.sort(ORDER);
             state = BufferState.SORTED;
         } else {

@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
@@ -10,14 +11,13 @@ import java.util.function.Consumer;
 
 /** Limits the IN lists that an execution adds to a plan, because lists on several key columns multiply into ranges. */
 final class KeyListLimits {
-    static final int MAX_LENGTH = 1000;
 
     private static final int MAX_COMBINATIONS = 10_000;
 
     private KeyListLimits() {}
 
     /** Returns how many values a further list may have. A list of unknown length leaves room for only one. */
-    static long computeMaxLength(Plan input, List<Expression> addedConjuncts) {
+    static long computeMaxLength(Plan input, List<Expression> addedConjuncts, TuningConfig tuning) {
         List<Integer> lengths = new ArrayList<>();
         Consumer<Expression> collector = node -> {
             if (node instanceof Expression.ArrayComparison comparison) {
@@ -31,7 +31,7 @@ final class KeyListLimits {
         for (int length : lengths) {
             maxLength /= Math.max(1, length);
         }
-        return Math.clamp(maxLength, 1, MAX_LENGTH);
+        return Math.clamp(maxLength, 1, tuning.keyListLength());
     }
 
     private static int getLength(Expression array) {

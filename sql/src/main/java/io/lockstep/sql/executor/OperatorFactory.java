@@ -102,7 +102,7 @@ final class OperatorFactory {
         return ConcatOperator.createLazily(() -> {
             Object result = subquery.evaluate(Rows.EMPTY, task.context());
             Expression conjunct = condition.bindResult(result);
-            return condition.isSelective(result)
+            return condition.isSelective(result, task.tuning())
                     ? createOperator(FilterPushdown.push(condition.remainder(), List.of(conjunct)))
                     : addFilter(createOperator(condition.remainder()), conjunct);
         });
@@ -130,7 +130,7 @@ final class OperatorFactory {
                 compiler.createEvaluator(node.residual()));
         BinaryOperator<Operator> joiner = (left, right) -> new JoinOperator(task, join, left, right, 0);
         return scans.acceptsKeyFilters() && AdaptiveJoinOperator.isApplicable(node)
-                ? new AdaptiveJoinOperator(node, this::appendColumns, joiner)
+                ? new AdaptiveJoinOperator(node, this::appendColumns, joiner, task.tuning())
                 : joiner.apply(
                         appendColumns(node.left(), node.leftKeys()), appendColumns(node.right(), node.rightKeys()));
     }

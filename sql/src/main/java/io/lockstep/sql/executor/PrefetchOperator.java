@@ -12,17 +12,19 @@ final class PrefetchOperator implements Operator {
     private static final int MAX_BYTES = 512 << 10;
 
     private final Operator input;
+    private final int maxRowCount;
     private final ArrayDeque<Object[]> rows = new ArrayDeque<>();
     private long byteCount;
     private boolean isInputConsumed;
 
-    PrefetchOperator(Operator input) {
+    PrefetchOperator(Operator input, int maxRowCount) {
         this.input = input;
+        this.maxRowCount = maxRowCount;
     }
 
     /** Returns whether the whole input fits in the buffer. Call it before {@link #nextRow}. May suspend. */
     boolean prefetchAll() {
-        while (!isInputConsumed && rows.size() <= KeyListLimits.MAX_LENGTH && byteCount <= MAX_BYTES) {
+        while (!isInputConsumed && rows.size() <= maxRowCount && byteCount <= MAX_BYTES) {
             Object[] row = input.nextRow();
             if (row == null) {
                 isInputConsumed = true;

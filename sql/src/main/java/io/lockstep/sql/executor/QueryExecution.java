@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * and closes itself after the last page or an error.
  */
 public final class QueryExecution implements RowSource {
-    private static final int MAX_PAGE_ROWS = 1024;
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private final Plan plan;
@@ -95,8 +94,9 @@ public final class QueryExecution implements RowSource {
             root = operators.createOperator(plan);
         }
         List<Object[]> rows = new ArrayList<>();
+        int maxRowCount = task.tuning().executorPageRows();
         try {
-            for (long byteCount = 0; rows.size() < MAX_PAGE_ROWS && byteCount < MAX_PAGE_BYTES; ) {
+            for (long byteCount = 0; rows.size() < maxRowCount && byteCount < MAX_PAGE_BYTES; ) {
                 Object[] row = root.nextRow();
                 if (row == null) {
                     return new RowPage(rows, true);

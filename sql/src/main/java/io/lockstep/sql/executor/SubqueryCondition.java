@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -48,8 +49,8 @@ record SubqueryCondition(Expression conjunct, Expression.Subquery subquery, Plan
     }
 
     /** Returns whether reading one key range for each value of {@code result} is better than a scan. */
-    boolean isSelective(@Nullable Object result) {
+    boolean isSelective(@Nullable Object result, TuningConfig tuning) {
         return !(result instanceof List<?> values)
-                || values.size() <= KeyListLimits.computeMaxLength(remainder, List.of());
+                || values.size() <= KeyListLimits.computeMaxLength(remainder, List.of(), tuning);
     }
 }

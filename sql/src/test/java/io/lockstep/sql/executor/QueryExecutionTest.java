@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
@@ -185,7 +186,7 @@ class QueryExecutionTest {
                 plan,
                 EvaluationContext.EMPTY,
                 this::openScan,
-                new ExecutionResources(runtime.loop(0), runtime.disk(), memory));
+                new ExecutionResources(runtime.loop(0), runtime.disk(), memory, TuningConfig.DEFAULT));
         List<String> rows = new ArrayList<>();
         List<Object> responses = new ArrayList<>();
         do {

@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.server.MemoryPlan;
 import io.lockstep.server.Node;
 import io.lockstep.server.NodeConfig;
@@ -145,7 +146,8 @@ final class SimulatedCluster {
                 settings,
                 Catalog.EMPTY,
                 new MemoryPlan.Shares(memoryBytes, descriptor.roles()),
-                replication);
+                replication,
+                TuningConfig.DEFAULT);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
             nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config));

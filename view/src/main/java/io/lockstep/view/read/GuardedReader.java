@@ -2,6 +2,7 @@ package io.lockstep.view.read;
 
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockAccess;
@@ -16,10 +17,10 @@ final class GuardedReader implements AutoCloseable {
     private final BlockAccess access;
     private final PageScanner scanner;
 
-    GuardedReader(EpochReclaimer reclaimer, boolean mayBlock) {
+    GuardedReader(EpochReclaimer reclaimer, boolean mayBlock, TuningConfig tuning) {
         guard = reclaimer.openGuard();
         access = new BlockAccess(reclaimer.getArena(), mayBlock);
-        scanner = new PageScanner(access);
+        scanner = new PageScanner(access, tuning.viewPageEntries());
     }
 
     /**

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** Produces one bounded page of a read. It owns the buffers of one reader, and runs inside that reader's epoch guard. */
 final class PageScanner {
     private static final int MAX_PAGE_BYTES = 256 << 10;
-    /** Bounds the time that one page occupies an event loop, also when the rows are skipped or invisible. */
-    private static final int MAX_PAGE_ENTRIES = 4096;
 
     /** The audit reads all the time, so its pages must be too short to show in the latency of other reads. */
     private static final int MAX_AUDIT_PAGE_ENTRIES = 256;
@@ -31,6 +29,7 @@ final class PageScanner {
     private static final byte[] EMPTY = {};
 
     private final BlockAccess access;
+    private final int maxPageEntries;
     private final RowCursor cursor;
     private final RowBatch batch;
     private final RowEncoder rowEncoder;
@@ -42,8 +41,9 @@ final class PageScanner {
     private int maxBatchSize;
     private int outputLimit;
 
-    PageScanner(BlockAccess access) {
+    PageScanner(BlockAccess access, int maxPageEntries) {
         this.access = access;
+        this.maxPageEntries = maxPageEntries;
         cursor = new RowCursor(access);
         batch = new RowBatch(access);
         rowEncoder = new RowEncoder(access, batch);
@@ -57,7 +57,7 @@ final class PageScanner {
         rowCount = 0;
         entryCount = 0;
         maxBatchSize = RowBatch.CAPACITY;
-        entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : MAX_PAGE_ENTRIES;
+        entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : maxPageEntries;
         outputLimit = output.size() + MAX_PAGE_BYTES;
         ReadRequest next = remainingLimit > 0 ? scanRows(program, tables, request, cut, output) : null;
         return new Page(cut, rowCount, EMPTY, next);

@@ -49,7 +49,7 @@ final class ReadServer {
         this.loop = loop;
         this.service = service;
 
-        reader = new GuardedReader(service.reclaimer, false);
+        reader = new GuardedReader(service.reclaimer, false, service.tuning);
     }
 
     ShapeReader prepare(ReadShape shape) {
@@ -111,7 +111,7 @@ final class ReadServer {
 
     /** Repeats the whole read on a blocking thread, so that it completes however small the cache is. */
     private Optional<Message> readFromDisk(ShapeReader.ReadableCut readable, ReadRequest request) {
-        try (var diskReader = new GuardedReader(service.reclaimer, true)) {
+        try (var diskReader = new GuardedReader(service.reclaimer, true, service.tuning)) {
             ByteWriter rows = new ByteWriter(4096);
             return Optional.ofNullable(
                     createResponse(() -> service.readPage(diskReader, readable, request, rows), rows));

@@ -8,6 +8,7 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.view.memory.EpochReclaimer;
@@ -21,13 +22,20 @@ public final class ReadService implements LocalViews {
     final ClusterView cluster;
     final ReadableReplicas replicas;
     final EpochReclaimer reclaimer;
+    final TuningConfig tuning;
     private final Counter diskReadCounter;
     private final List<ReadServer> servers = new ArrayList<>();
 
-    public ReadService(NodeRuntime runtime, ClusterView cluster, ReadableReplicas replicas, EpochReclaimer reclaimer) {
+    public ReadService(
+            NodeRuntime runtime,
+            ClusterView cluster,
+            ReadableReplicas replicas,
+            EpochReclaimer reclaimer,
+            TuningConfig tuning) {
         this.cluster = cluster;
         this.replicas = replicas;
         this.reclaimer = reclaimer;
+        this.tuning = tuning;
         diskReadCounter = runtime.metrics().counter("lockstep.view.disk.reads");
         for (int index = 0; index < runtime.loopCount(); index++) {
             servers.add(new ReadServer(runtime.loop(index), this));

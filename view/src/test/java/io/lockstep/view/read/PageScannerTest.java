@@ -11,6 +11,7 @@ import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
@@ -235,7 +236,7 @@ class PageScannerTest {
             replica.applyChange(1, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(key), lookupRow, 1);
         }
         var access = new BlockAccess(replica.arena, false);
-        var scanner = new PageScanner(access);
+        var scanner = new PageScanner(access, TuningConfig.DEFAULT.viewPageEntries());
         var program =
                 new ReadProgram(replica.tables.getLayout(), new ReadShape(0, List.of(1), new RowEncoding.StoredRows()));
         var output = new ByteWriter();

@@ -8,6 +8,7 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.ViewModel;
 import io.lockstep.view.memory.Arena;
@@ -105,7 +106,7 @@ final class TestTables {
     byte @Nullable [] read(ReadShape shape, ReadRequest request) {
         ByteWriter output = new ByteWriter();
         ReadProgram program = new ReadProgram(tables.getLayout(), shape);
-        try (var reader = new GuardedReader(reclaimer, true)) {
+        try (var reader = new GuardedReader(reclaimer, true, TuningConfig.DEFAULT)) {
             for (ReadRequest next = request; next != null; ) {
                 Page page = reader.read(program, tables, next, next.cut(), output);
                 if (page == null) {

@@ -10,6 +10,7 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.view.ViewModel;
@@ -42,7 +43,7 @@ final class ViewStorageBenchmark {
     private record PageType(String name, IndexTables tables, ReadProgram program, LongSupplier keys, int countPerCut) {}
 
     private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(32 << 20, Long.MAX_VALUE));
-    private final GuardedReader reader = new GuardedReader(reclaimer, false);
+    private final GuardedReader reader = new GuardedReader(reclaimer, false, TuningConfig.DEFAULT);
     private final ByteWriter output = new ByteWriter();
     private final Map<String, Double> roundMicros = new LinkedHashMap<>();
     private final MarketplaceViews views;
