@@ -8,6 +8,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.codec.EncodedAs;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
@@ -70,6 +71,10 @@ class FormatNamesTest {
         Class<?> raw = TypeToken.of(type).getRawType();
         if (raw.isArray()) {
             collectNames(raw.getComponentType());
+        } else if (EncodedAs.class.isAssignableFrom(raw)) {
+            collectNames(TypeToken.of(raw)
+                    .resolveType(EncodedAs.class.getTypeParameters()[0])
+                    .getType());
         } else if (raw.isRecord()) {
             Stream.of(raw.getRecordComponents())
                     .map(RecordComponent::getGenericType)

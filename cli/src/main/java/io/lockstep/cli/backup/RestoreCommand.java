@@ -90,15 +90,15 @@ public final class RestoreCommand implements Callable<Integer> {
                         List.of(),
                         table.localIndexes()))
                 .toList();
-        return new Catalog(
+        return new Catalog(new Catalog.Contents(
                 catalog.version(),
                 catalog.nextId(),
                 tables,
                 List.of(),
                 List.of(),
-                catalog.sequences(),
+                List.copyOf(catalog.sequences()),
                 catalog.users(),
-                List.of());
+                List.of()));
     }
 
     private static void restoreCatalog(Database database, Catalog catalog) throws SQLException {

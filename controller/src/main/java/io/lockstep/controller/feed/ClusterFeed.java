@@ -16,6 +16,8 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -86,7 +88,7 @@ final class ClusterFeed {
     private List<MetadataDelta> applyMetadata(Update update) {
         ClusterMetadata metadata = view.metadata();
         if (update.metadata() != null) {
-            metadata = update.metadata();
+            metadata = shareCatalog(metadata.catalog(), update.metadata());
             registerAddresses(metadata.nodes().values());
         }
         List<MetadataDelta> applied = new ArrayList<>();
@@ -98,19 +100,26 @@ final class ClusterFeed {
             }
         }
         if (metadata.version() > view.metadata().version()) {
-            publishMetadata(metadata);
+            publishMetadata(metadata, applied);
         }
         return applied;
     }
 
-    private void publishMetadata(ClusterMetadata metadata) {
+    /** Prepared statements retain {@code current}, so a catalog that arrives whole must share its memory too. */
+    private static ClusterMetadata shareCatalog(Catalog current, ClusterMetadata received) {
+        Catalog catalog = received.catalog();
+        return received.withCatalog(CatalogDelta.computeDifference(current, catalog, catalog.listChangedIds(current))
+                .applyTo(current));
+    }
+
+    private void publishMetadata(ClusterMetadata metadata, List<MetadataDelta> deltas) {
         ClusterMetadata previous = view.metadata();
         view.publishMetadata(metadata);
         boolean schemaChanged =
                 metadata.catalog().version() != previous.catalog().version()
-                        || !previous.dataflows()
-                                .keySet()
-                                .containsAll(metadata.dataflows().keySet());
+                        || deltas.stream()
+                                .flatMap(delta -> delta.dataflows().stream())
+                                .anyMatch(dataflow -> !previous.dataflows().containsKey(dataflow.id()));
         if (schemaChanged) {
             schemaChangeNanos = loop.nowNanos();
         }

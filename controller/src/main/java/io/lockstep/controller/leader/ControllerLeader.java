@@ -47,7 +47,7 @@ public final class ControllerLeader {
     private final SlowNodeDetector slowNodes;
     private final GroupTracker groups;
     private final SessionResources sessions;
-    private final BuildCoordinator builds;
+
     private final TentativeChanges tentativeChanges;
     private final DataflowSupervisor supervisor;
     private final RetentionPolicy retention;
@@ -78,7 +78,7 @@ public final class ControllerLeader {
         groups = new GroupTracker(draft.metadata(), nodes);
         sessions = new SessionResources(draft, nodes);
         DataflowPlacer placer = new DataflowPlacer(draft, nodes, health);
-        builds = new BuildCoordinator(draft, placer, health);
+        BuildCoordinator builds = new BuildCoordinator(draft, placer, health);
         supervisor = new DataflowSupervisor(draft, builds, placer, health);
         retention = new RetentionPolicy(draft, committed.cuts(), nodes);
         tentativeChanges = new TentativeChanges(draft, builds, sessions);
@@ -147,7 +147,7 @@ public final class ControllerLeader {
     }
 
     private void advanceCommands() {
-        builds.advanceBuilds();
+        supervisor.advanceBuilds();
         responses.sendReadyResponses();
     }
 

@@ -9,12 +9,17 @@ import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The metadata of a {@link Draft}. All edits between two proposals make one version. */
@@ -22,7 +27,11 @@ public final class MetadataEditor {
     private final Runnable onChanged;
     private final Map<Integer, ClusterNode> nodes;
     private final NavigableMap<Integer, GroupPlacement> groups = new TreeMap<>();
-    private final Map<Long, Dataflow> dataflows;
+    private final Set<Integer> changedNodeIds = new TreeSet<>();
+    private final Set<Integer> changedGroupIds = new TreeSet<>();
+    private final Set<Long> changedDataflowIds = new TreeSet<>();
+    private final Set<Integer> changedRelationIds = new TreeSet<>();
+    private DataflowMap dataflows;
     private ClusterSettings settings;
     private Catalog catalog;
     private Cut retainedCut;
@@ -33,7 +42,7 @@ public final class MetadataEditor {
         this.onChanged = onChanged;
         nodes = new TreeMap<>(base.nodes());
         base.listGroups().forEach(group -> groups.put(group.groupId(), group));
-        dataflows = new TreeMap<>(base.dataflows());
+        dataflows = base.dataflows();
         settings = base.settings();
         catalog = base.catalog();
         retainedCut = base.retainedCut();
@@ -41,7 +50,7 @@ public final class MetadataEditor {
         cachedCurrent = base;
     }
 
-    /** Returns an immutable copy that includes all edits. The first call after an edit takes linear time. */
+    /** Returns an immutable copy that includes all edits. The first call after an edit copies the nodes and groups. */
     public ClusterMetadata current() {
         if (cachedCurrent == null) {
             cachedCurrent = new ClusterMetadata(
@@ -52,7 +61,7 @@ public final class MetadataEditor {
                     ImmutableMap.copyOf(nodes),
                     getGroup(GroupPlacement.CONTROLLER_GROUP_ID),
                     List.copyOf(groups.tailMap(0).values()),
-                    ImmutableMap.copyOf(dataflows),
+                    dataflows,
                     retainedCut);
         }
         return cachedCurrent;
@@ -66,6 +75,10 @@ public final class MetadataEditor {
         return catalog;
     }
 
+    public DataflowMap dataflows() {
+        return dataflows;
+    }
+
     public Dataflow getDataflow(long dataflowId) {
         return requireNonNull(dataflows.get(dataflowId), () -> "dataflow " + dataflowId + " does not exist");
     }
@@ -77,16 +90,22 @@ public final class MetadataEditor {
     }
 
     public void setCatalog(Catalog value) {
+        changedRelationIds.addAll(value.listChangedIds(catalog));
         catalog = value;
         markChanged();
     }
 
     public void putDataflow(Dataflow dataflow) {
-        putIfDifferent(dataflows, dataflow.id(), dataflow);
+        if (!dataflow.equals(dataflows.get(dataflow.id()))) {
+            dataflows = dataflows.plus(dataflow);
+            changedDataflowIds.add(dataflow.id());
+            markChanged();
+        }
     }
 
     public void removeDataflow(long dataflowId) {
-        dataflows.remove(dataflowId);
+        dataflows = dataflows.minus(dataflowId);
+        changedDataflowIds.add(dataflowId);
         markChanged();
     }
 
@@ -105,16 +124,17 @@ public final class MetadataEditor {
     }
 
     void putNode(ClusterNode node) {
-        putIfDifferent(nodes, node.nodeId(), node);
+        putIfDifferent(nodes, node.nodeId(), node, changedNodeIds);
     }
 
     void removeNode(int nodeId) {
         nodes.remove(nodeId);
+        changedNodeIds.add(nodeId);
         markChanged();
     }
 
     void putGroup(GroupPlacement group) {
-        putIfDifferent(groups, group.groupId(), group);
+        putIfDifferent(groups, group.groupId(), group, changedGroupIds);
     }
 
     /** Ends the current version and returns its edits, or null if there were none. */
@@ -122,12 +142,39 @@ public final class MetadataEditor {
     MetadataDelta takeDelta() {
         ClusterMetadata previous = proposed;
         proposed = current();
-        return proposed.version() == previous.version() ? null : MetadataDelta.computeDifference(previous, proposed);
+        if (proposed.version() == previous.version()) {
+            return null;
+        }
+        MetadataDelta delta = new MetadataDelta(
+                proposed.version(),
+                settings.equals(previous.settings()) ? null : settings,
+                /* completeCatalog= */ null,
+                listPresent(nodes, changedNodeIds),
+                listAbsent(nodes, changedNodeIds),
+                listPresent(groups, changedGroupIds),
+                listPresent(dataflows, changedDataflowIds),
+                listAbsent(dataflows, changedDataflowIds),
+                retainedCut.equals(previous.retainedCut()) ? null : retainedCut,
+                catalog.equals(previous.catalog())
+                        ? null
+                        : CatalogDelta.computeDifference(previous.catalog(), catalog, changedRelationIds));
+        List.of(changedNodeIds, changedGroupIds, changedDataflowIds, changedRelationIds)
+                .forEach(Set::clear);
+        return delta;
     }
 
-    private <K, V> void putIfDifferent(Map<K, V> map, K key, V value) {
+    private static <K, V> List<V> listPresent(Map<K, V> map, Set<K> keys) {
+        return keys.stream().map(map::get).filter(Objects::nonNull).toList();
+    }
+
+    private static <K> List<K> listAbsent(Map<K, ?> map, Set<K> keys) {
+        return keys.stream().filter(key -> !map.containsKey(key)).toList();
+    }
+
+    private <K, V> void putIfDifferent(Map<K, V> map, K key, V value, Set<K> changedKeys) {
         if (!value.equals(map.get(key))) {
             map.put(key, value);
+            changedKeys.add(key);
             markChanged();
         }
     }

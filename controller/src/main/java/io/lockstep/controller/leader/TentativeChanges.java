@@ -11,6 +11,7 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.TableLock;
+import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +35,13 @@ final class TentativeChanges {
 
     void startChange(int nodeId, UUID changeId, ControllerCommand.ChangeCatalogTentatively request) {
         Catalog before = draft.metadata().catalog();
+        Catalog after = before.apply(request.change());
+        Set<Integer> changedIds = after.listChangedIds(before);
         TentativeChange change = new TentativeChange(
-                changeId, sessions.identifySession(nodeId, 0), before, before.apply(request.change()));
+                changeId,
+                sessions.identifySession(nodeId, 0),
+                before.retainRelations(changedIds),
+                after.retainRelations(changedIds));
         builds.startChange(changeId, request.change(), request.expectedNextId());
         draft.put(change);
     }

@@ -47,7 +47,10 @@ public sealed interface LedgerRecord {
         }
     }
 
-    /** A schema change, with request id {@code key}, whose new constraints {@code owner} is still checking. */
+    /**
+     * A schema change, with request id {@code key}, whose new constraints {@code owner} is still checking. The catalogs
+     * need to hold only the relations that it changes.
+     */
     record TentativeChange(UUID key, Session owner, Catalog before, Catalog after) implements LedgerRecord {
         public boolean altersTable(int tableId) {
             Table original = before.findTable(tableId);

@@ -2,52 +2,39 @@ package io.lockstep.controller.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The difference between metadata {@code version - 1} and {@code version}. A null component is unchanged. */
+/**
+ * The difference between metadata {@code version - 1} and {@code version}. A null component is unchanged.
+ *
+ * @param completeCatalog replaces the catalog; only the log entries of release 0.3.0 have one
+ */
 public record MetadataDelta(
         long version,
         @Nullable ClusterSettings settings,
-        @Nullable Catalog catalog,
+        @Nullable Catalog completeCatalog,
         List<ClusterNode> nodes,
         List<Integer> removedNodeIds,
         List<GroupPlacement> groups,
         List<Dataflow> dataflows,
         List<Long> removedDataflowIds,
-        @Nullable Cut retainedCut) {
-
-    public static MetadataDelta computeDifference(ClusterMetadata before, ClusterMetadata after) {
-        return new MetadataDelta(
-                after.version(),
-                keepIfChanged(before.settings(), after.settings()),
-                keepIfChanged(before.catalog(), after.catalog()),
-                listChanged(before.nodes().values(), after.nodes().values()),
-                List.copyOf(
-                        Sets.difference(before.nodes().keySet(), after.nodes().keySet())),
-                listChanged(before.listGroups(), after.listGroups()),
-                listChanged(before.dataflows().values(), after.dataflows().values()),
-                List.copyOf(Sets.difference(
-                        before.dataflows().keySet(), after.dataflows().keySet())),
-                keepIfChanged(before.retainedCut(), after.retainedCut()));
-    }
+        @Nullable Cut retainedCut,
+        @Nullable CatalogDelta catalog) {
 
     public ClusterMetadata applyTo(ClusterMetadata base) {
         checkArgument(base.version() + 1 == version, "delta %s applied to metadata %s", version, base.version());
@@ -64,32 +51,34 @@ public record MetadataDelta(
                 base.clusterId(),
                 version,
                 Objects.requireNonNullElse(settings, base.settings()),
-                Objects.requireNonNullElse(catalog, base.catalog()),
-                updateMap(base.nodes(), nodes, ClusterNode::nodeId, removedNodeIds),
+                catalog != null
+                        ? catalog.applyTo(base.catalog())
+                        : Objects.requireNonNullElse(completeCatalog, base.catalog()),
+                updateNodes(base.nodes()),
                 controller,
                 List.copyOf(shards),
-                updateMap(base.dataflows(), dataflows, Dataflow::id, removedDataflowIds),
+                updateDataflows(base.dataflows()),
                 Objects.requireNonNullElse(retainedCut, base.retainedCut()));
     }
 
-    private static <T> @Nullable T keepIfChanged(T before, T after) {
-        return before.equals(after) ? null : after;
-    }
-
-    /** Compares by identity: an unchanged element is the same object. */
-    private static <T> List<T> listChanged(Iterable<T> before, Iterable<T> after) {
-        Set<T> unchanged = Sets.newIdentityHashSet();
-        Iterables.addAll(unchanged, before);
-        return ImmutableList.copyOf(Iterables.filter(after, element -> !unchanged.contains(element)));
-    }
-
-    private static <K, V> Map<K, V> updateMap(Map<K, V> base, List<V> changed, Function<V, K> getKey, List<K> removed) {
-        if (changed.isEmpty() && removed.isEmpty()) {
+    private Map<Integer, ClusterNode> updateNodes(Map<Integer, ClusterNode> base) {
+        if (nodes.isEmpty() && removedNodeIds.isEmpty()) {
             return base;
         }
-        Map<K, V> result = new TreeMap<>(base);
-        changed.forEach(value -> result.put(getKey.apply(value), value));
-        removed.forEach(result::remove);
+        Map<Integer, ClusterNode> result = new TreeMap<>(base);
+        nodes.forEach(node -> result.put(node.nodeId(), node));
+        removedNodeIds.forEach(result::remove);
         return ImmutableMap.copyOf(result);
+    }
+
+    private DataflowMap updateDataflows(DataflowMap base) {
+        DataflowMap result = base;
+        for (Dataflow dataflow : dataflows) {
+            result = result.plus(dataflow);
+        }
+        for (long dataflowId : removedDataflowIds) {
+            result = result.minus(dataflowId);
+        }
+        return result;
     }
 }

@@ -65,9 +65,8 @@ final class IndexAccess {
                 ? view.viewId()
                 : ((Plan.TableScan) query.scan()).table().id();
         int lastColumn = query.scan().columns().stream().reduce(-1, Math::max);
-        return metadata.dataflows().values().stream()
-                .filter(dataflow ->
-                        dataflow.definition().relationId() == relationId && dataflow.isReadableAt(cutNumber))
+        return metadata.dataflows().listByRelation(relationId).stream()
+                .filter(dataflow -> dataflow.isReadableAt(cutNumber))
                 .filter(dataflow -> !dataflow.definition().isChangeFeed()
                         && lastColumn < dataflow.definition().plan().types().size())
                 .map(dataflow -> new IndexAccess(

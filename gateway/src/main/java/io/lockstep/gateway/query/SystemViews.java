@@ -112,16 +112,8 @@ public final class SystemViews {
             return session.transaction().tableLocks().awaitRelease(conflict).thenCompose(_ -> exportCatalog(session));
         }
         List<User> users = session.hasPrivilege(Privilege.ADMIN) ? catalog.users() : List.of();
-        byte[] definition = Codec.of(Catalog.class)
-                .encode(new Catalog(
-                        catalog.version(),
-                        catalog.nextId(),
-                        catalog.tables(),
-                        catalog.views(),
-                        catalog.indexes(),
-                        catalog.sequences(),
-                        users,
-                        List.of()));
+        byte[] definition =
+                Codec.of(Catalog.class).encode(catalog.withUsers(users).withoutTableLocks());
         return CompletableFuture.completedFuture(
                 List.<Object[]>of(createRow(session.lane().cluster().metadata().clusterId(), definition)));
     }

@@ -25,7 +25,7 @@ public record ClusterMetadata(
         Map<Integer, ClusterNode> nodes,
         GroupPlacement controller,
         List<GroupPlacement> shards,
-        Map<Long, Dataflow> dataflows,
+        DataflowMap dataflows,
         Cut retainedCut) {
     /** So few nodes exchange few messages per cut. See journal/tail-latency.md. */
     private static final int MINIMAL_CLUSTER_NODE_COUNT = 3;
@@ -37,6 +37,24 @@ public record ClusterMetadata(
 
     /** For each cut a projector sends to every partition, and to both replicas of each if its sibling is down. */
     private static final long CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION = MILLISECONDS.toNanos(2);
+
+    public ClusterMetadata(
+            long clusterId,
+            long version,
+            ClusterSettings settings,
+            Catalog catalog,
+            Map<Integer, ClusterNode> nodes,
+            GroupPlacement controller,
+            List<GroupPlacement> shards,
+            Map<Long, Dataflow> dataflows,
+            Cut retainedCut) {
+        this(clusterId, version, settings, catalog, nodes, controller, shards, new DataflowMap(dataflows), retainedCut);
+    }
+
+    public ClusterMetadata withCatalog(Catalog value) {
+        return new ClusterMetadata(
+                clusterId, version, settings, value, nodes, controller, shards, dataflows, retainedCut);
+    }
 
     /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */
     public long getDefaultCutIntervalNanos() {

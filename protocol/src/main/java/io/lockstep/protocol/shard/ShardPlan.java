@@ -56,10 +56,8 @@ public final class ShardPlan {
         List<Table> tables = new ArrayList<>(List.of(catalog.getTable(tableId)));
         Set<Integer> tableIds = new LinkedHashSet<>(List.of(tableId));
         for (int index = 0; index < tables.size(); index++) {
-            int parentId = tables.get(index).id();
-            for (Table table : catalog.tables()) {
-                if (table.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parentId)
-                        && tableIds.add(table.id())) {
+            for (Table table : catalog.listReferencingTables(tables.get(index).id())) {
+                if (tableIds.add(table.id())) {
                     tables.add(table);
                 }
             }

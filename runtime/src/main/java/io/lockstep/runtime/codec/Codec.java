@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
  * The binary format of messages and of stored metadata, derived from Java types.
  *
  * <p>It supports primitives and their boxes, {@code String}, {@code BigDecimal}, {@code UUID}, enums, arrays,
- * {@code List}, {@code Set}, {@code Map}, records, sealed interfaces over these, and {@code Object} holding a SQL
- * value. Any reference may be null. Sets and maps keep their iteration order.
+ * {@code List}, {@code Set}, {@code Map}, records, {@link EncodedAs} classes, sealed interfaces over these, and
+ * {@code Object} holding a SQL value. Any reference may be null. Sets and maps keep their iteration order.
  *
  * <p>Stored bytes stay readable if a record gains components at its end (they decode as null or zero), or if a sealed
  * interface or an enum gains members. The simple names of members are part of the format.

@@ -40,6 +40,8 @@ final class Formats {
             return new SqlValueFormat();
         } else if (raw == Message.class) {
             return new MessageFormat();
+        } else if (EncodedAs.class.isAssignableFrom(raw)) {
+            return EncodedAsFormat.forClass(raw);
         } else if (raw.isRecord()) {
             return new RecordFormat(raw);
         } else if (raw.isEnum()) {

@@ -1,39 +1,135 @@
 package io.lockstep.sql.catalog;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
+import io.lockstep.runtime.codec.EncodedAs;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.ResultColumn;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One immutable version of the schema and the users. Every list is sorted by id.
- *
- * @param nextId the id that the next created object gets
- * @param indexes the indexes that dataflows maintain: those of views, and those of tables that are not local
- */
-public record Catalog(
-        long version,
-        int nextId,
-        List<Table> tables,
-        List<View> views,
-        List<Index> indexes,
-        List<Sequence> sequences,
-        List<User> users,
-        List<TableLock> tableLocks) {
+/** One immutable version of the schema and the users. Every collection is sorted by id. */
+public final class Catalog implements EncodedAs<Catalog.Contents> {
     /** PostgreSQL's first OID for user objects; clients take lower ones for built-in objects. */
     public static final int FIRST_ID = 16384;
 
     public static final Catalog EMPTY =
-            new Catalog(0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
+            new Catalog(new Contents(0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
+
+    /** The stored form of a catalog. */
+    public record Contents(
+            long version,
+            int nextId,
+            List<Table> tables,
+            List<View> views,
+            List<Index> indexes,
+            List<Sequence> sequences,
+            List<User> users,
+            List<TableLock> tableLocks) {
+        List<CatalogObject> listDefinitions() {
+            return ImmutableList.copyOf(Iterables.concat(tables, views, indexes, sequences));
+        }
+    }
+
+    /**
+     * The update that produced the relations, which spares a comparison of consecutive versions. It identifies them by
+     * tokens, because a reference would keep every earlier version in memory.
+     */
+    private record Lineage(Object token, @Nullable Object parentToken, Set<Integer> changedIds) {}
+
+    private final long version;
+    private final int nextId;
+    private final Relations relations;
+    private final Lineage lineage;
+    private final List<User> users;
+    private final List<TableLock> tableLocks;
+
+    public Catalog(Contents contents) {
+        this(
+                contents.version(),
+                contents.nextId(),
+                addAll(Relations.EMPTY, contents.listDefinitions()),
+                new Lineage(new Object(), null, Set.of()),
+                contents.users(),
+                contents.tableLocks());
+    }
+
+    private Catalog(
+            long version,
+            int nextId,
+            Relations relations,
+            Lineage lineage,
+            List<User> users,
+            List<TableLock> tableLocks) {
+        this.version = version;
+        this.nextId = nextId;
+        this.relations = relations;
+        this.lineage = lineage;
+        this.users = users;
+        this.tableLocks = tableLocks;
+    }
+
+    @Override
+    public Contents toEncodedForm() {
+        return new Contents(
+                version,
+                nextId,
+                List.copyOf(tables()),
+                List.copyOf(views()),
+                List.copyOf(indexes()),
+                List.copyOf(sequences()),
+                users,
+                tableLocks);
+    }
+
+    public long version() {
+        return version;
+    }
+
+    /** Returns the id that the next created object gets. */
+    public int nextId() {
+        return nextId;
+    }
+
+    public Collection<Table> tables() {
+        return relations.tables().values();
+    }
+
+    public Collection<View> views() {
+        return relations.views().values();
+    }
+
+    /** Returns the indexes that dataflows maintain: those of views, and those of tables that are not local. */
+    public Collection<Index> indexes() {
+        return relations.indexes().values();
+    }
+
+    public Collection<Sequence> sequences() {
+        return relations.sequences().values();
+    }
+
+    public List<User> users() {
+        return users;
+    }
+
+    public List<TableLock> tableLocks() {
+        return tableLocks;
+    }
 
     /** Returns the next version, or throws {@link SqlException} if {@code change} is invalid in this one. */
     public Catalog apply(CatalogChange change) {
@@ -45,12 +141,73 @@ public record Catalog(
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(newVersion, nextId, tables, views, indexes, sequences, users, tableLocks);
+        return new Catalog(newVersion, nextId, relations, lineage, users, tableLocks);
     }
 
     /** Returns this version with the ids from {@code nextId} to {@code nextId + count - 1} marked as used. */
     public Catalog reserveIds(int count) {
-        return new Catalog(version, nextId + count, tables, views, indexes, sequences, users, tableLocks);
+        return new Catalog(version, nextId + count, relations, lineage, users, tableLocks);
+    }
+
+    public Catalog withoutTableLocks() {
+        return new Catalog(version, nextId, relations, lineage, users, List.of());
+    }
+
+    public Catalog withUsers(List<User> newUsers) {
+        return new Catalog(version, nextId, relations, lineage, newUsers, tableLocks);
+    }
+
+    /** Returns this version with only the definitions {@code ids}, whose references may then be unresolved. */
+    public Catalog retainRelations(Collection<Integer> ids) {
+        return EMPTY.update(version, nextId, listDefinitions(ids), List.of(), users, tableLocks);
+    }
+
+    /** Returns the version in which {@code changed} are created or replaced, and {@code removedIds} dropped. */
+    Catalog update(
+            long newVersion,
+            int newNextId,
+            Collection<CatalogObject> changed,
+            Collection<Integer> removedIds,
+            List<User> newUsers,
+            List<TableLock> newTableLocks) {
+        Set<Integer> changedIds = ImmutableSortedSet.copyOf(
+                Iterables.concat(removedIds, Iterables.transform(changed, CatalogObject::id)));
+        Relations remaining = relations;
+        for (int id : changedIds) {
+            remaining = remaining.minus(id);
+        }
+        return new Catalog(
+                newVersion,
+                newNextId,
+                addAll(remaining, changed),
+                changedIds.isEmpty() ? lineage : new Lineage(new Object(), lineage.token(), changedIds),
+                newUsers.equals(users) ? users : newUsers,
+                newTableLocks);
+    }
+
+    /**
+     * Returns the sorted ids of the tables, views, dataflow-maintained indexes and sequences that differ from those in
+     * {@code before}. That takes constant time if this version was derived from it by one change.
+     */
+    public Set<Integer> listChangedIds(Catalog before) {
+        if (before.lineage.token().equals(lineage.token())) {
+            return ImmutableSortedSet.of();
+        }
+        if (before.lineage.token().equals(lineage.parentToken())) {
+            return lineage.changedIds();
+        }
+        return Stream.concat(before.listDefinitions().stream(), listDefinitions().stream())
+                .map(CatalogObject::id)
+                .filter(id -> !Objects.equals(before.findDefinition(id), findDefinition(id)))
+                .collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.naturalOrder()));
+    }
+
+    /** Returns the tables that were created or altered since {@code before}. */
+    public List<Table> listChangedTables(Catalog before) {
+        return listChangedIds(before).stream()
+                .map(this::findTable)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Returns the lock with the provisional changes of the transaction {@code ownerId}. */
@@ -62,7 +219,7 @@ public record Catalog(
     }
 
     /** Lists the objects of {@code kind} whose data must be kept: the current ones, and those that a rollback restores. */
-    public <T> List<T> listRetained(Function<Catalog, List<T>> kind) {
+    public <T> List<T> listRetained(Function<Catalog, Collection<T>> kind) {
         List<T> objects = new ArrayList<>(kind.apply(this));
         tableLocks.stream()
                 .map(TableLock::undo)
@@ -72,27 +229,30 @@ public record Catalog(
     }
 
     public @Nullable Table findTable(int id) {
-        return findById(tables, id);
+        return relations.tables().get(id);
     }
 
     public @Nullable Table findTable(String name) {
-        return findByName(tables, name);
+        return findRelation(name) instanceof Table table ? table : null;
     }
 
     public @Nullable View findView(int id) {
-        return findById(views, id);
+        return relations.views().get(id);
     }
 
     public @Nullable Index findIndex(int id) {
-        return findById(indexes, id);
+        return relations.indexes().get(id);
     }
 
     public @Nullable Sequence findSequence(int id) {
-        return findById(sequences, id);
+        return relations.sequences().get(id);
     }
 
     public @Nullable User findUser(String name) {
-        return findByName(users, name);
+        return users.stream()
+                .filter(user -> user.name().equals(name))
+                .findFirst()
+                .orElse(null);
     }
 
     public Table getTable(int id) {
@@ -121,14 +281,42 @@ public record Catalog(
 
     /** Returns the dataflow-maintained indexes of a table or view. */
     public List<Index> getIndexes(int relationId) {
-        return indexes.stream()
-                .filter(index -> index.relationId() == relationId)
+        return listDependents(relationId, Index.class);
+    }
+
+    /** Returns the tables with a foreign key to {@code parentTableId}. */
+    public List<Table> listReferencingTables(int parentTableId) {
+        return listDependents(parentTableId, Table.class).stream()
+                .filter(table -> table.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parentTableId))
                 .toList();
     }
 
+    /** Returns the relations of {@code type} whose definitions name the relation {@code id}. */
+    public <T extends CatalogObject> List<T> listDependents(int id, Class<T> type) {
+        return relations
+                .streamDependents(id)
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+
+    /** Returns the views that read one of the relations {@code ids}, directly or through other views. */
+    public List<View> listDerivedViews(Collection<Integer> ids) {
+        Map<Integer, View> found = new TreeMap<>();
+        Deque<Integer> unvisitedIds = new ArrayDeque<>(ids);
+        while (!unvisitedIds.isEmpty()) {
+            for (View view : listDependents(unvisitedIds.remove(), View.class)) {
+                if (found.put(view.id(), view) == null) {
+                    unvisitedIds.add(view.id());
+                }
+            }
+        }
+        return List.copyOf(found.values());
+    }
+
     public @Nullable Sequence findOwnedSequence(int tableId, int column) {
-        return sequences.stream()
-                .filter(sequence -> sequence.ownerTableId() == tableId && sequence.ownerColumn() == column)
+        return listDependents(tableId, Sequence.class).stream()
+                .filter(sequence -> sequence.ownerColumn() == column)
                 .findFirst()
                 .orElse(null);
     }
@@ -136,53 +324,51 @@ public record Catalog(
     /** Returns every index as clients see it, including each primary key under the id after its table's. */
     public List<Index> getAllIndexes() {
         List<Index> result = new ArrayList<>();
-        for (Table table : tables) {
-            if (table.hasPrimaryKey()) {
-                result.add(new Index(
-                        table.getPrimaryKeyIndexId(),
-                        table.primaryKeyName(),
-                        table.id(),
-                        table.getPrimaryKeyOrder(),
-                        true,
-                        true));
-            }
-            result.addAll(table.localIndexes());
-        }
-        result.addAll(indexes);
+        tables().forEach(table -> result.addAll(Relations.listLocalIndexes(table)));
+        result.addAll(indexes());
         return result;
     }
 
     /** Returns the tables, views, indexes and sequences, which share one namespace. */
     public List<CatalogObject> getRelations() {
-        return ImmutableList.<CatalogObject>builder()
-                .addAll(tables)
-                .addAll(views)
-                .addAll(getAllIndexes())
-                .addAll(sequences)
-                .build();
+        return ImmutableList.copyOf(Iterables.concat(tables(), views(), getAllIndexes(), sequences()));
     }
 
     public @Nullable CatalogObject findRelation(String name) {
-        return findByName(getRelations(), name);
+        return relations.byName().get(name);
     }
 
     public @Nullable CatalogObject findRelation(int id) {
-        return getRelations().stream()
-                .filter(relation -> relation.id() == id)
-                .findFirst()
-                .orElse(null);
+        CatalogObject definition = findDefinition(id);
+        return definition != null ? definition : relations.localIndexes().get(id);
     }
 
-    private static <T extends CatalogObject> @Nullable T findById(List<T> objects, int id) {
-        int index = Collections.binarySearch(Lists.transform(objects, CatalogObject::id), id);
-        return index < 0 ? null : objects.get(index);
+    /** Like {@link #findRelation(int)}, without the indexes that are part of the definition of a table. */
+    @Nullable
+    CatalogObject findDefinition(int id) {
+        return relations.findDefinition(id);
     }
 
-    private static <T extends CatalogObject> @Nullable T findByName(List<T> objects, String name) {
-        return objects.stream()
-                .filter(object -> object.name().equals(name))
-                .findFirst()
-                .orElse(null);
+    List<CatalogObject> listDefinitions() {
+        return toEncodedForm().listDefinitions();
+    }
+
+    /** Returns those of the definitions {@code ids} that exist. */
+    List<CatalogObject> listDefinitions(Collection<Integer> ids) {
+        return ids.stream().map(this::findDefinition).filter(Objects::nonNull).toList();
+    }
+
+    @Override
+    public String toString() {
+        return toEncodedForm().toString();
+    }
+
+    private static Relations addAll(Relations relations, Collection<CatalogObject> definitions) {
+        Relations result = relations;
+        for (CatalogObject definition : definitions) {
+            result = result.plus(definition);
+        }
+        return result;
     }
 
     static <T> T requireFound(@Nullable T object, int id) {

@@ -3,39 +3,37 @@ package io.lockstep.sql.catalog;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.ResultColumn;
-import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A mutable copy of a catalog, to which changes are applied. {@link CatalogValidator} checks the outcome. */
+/** Collects the effects of changes on top of a catalog. {@link CatalogValidator} checks the outcome. */
 final class CatalogEditor {
-    private final TreeMap<Integer, CatalogObject> objects = new TreeMap<>();
+    private final Catalog base;
+    private final Map<Integer, CatalogObject> changed = new TreeMap<>();
+    private final Set<Integer> removedIds = new TreeSet<>();
+    private final List<User> users;
     private final List<TableLock> tableLocks;
     private int nextId;
 
-    CatalogEditor(Catalog catalog) {
-        nextId = catalog.nextId();
-        tableLocks = new ArrayList<>(catalog.tableLocks());
-        Stream.of(catalog.tables(), catalog.views(), catalog.indexes(), catalog.sequences(), catalog.users())
-                .flatMap(List::stream)
-                .forEach(this::put);
+    CatalogEditor(Catalog base) {
+        this.base = base;
+        nextId = base.nextId();
+        users = new ArrayList<>(base.users());
+        tableLocks = new ArrayList<>(base.tableLocks());
     }
 
     Catalog build(long version) {
-        return new Catalog(
-                version,
-                nextId,
-                getAll(Table.class),
-                getAll(View.class),
-                getAll(Index.class),
-                getAll(Sequence.class),
-                getAll(User.class),
-                List.copyOf(tableLocks));
+        return base.update(version, nextId, changed.values(), removedIds, List.copyOf(users), List.copyOf(tableLocks));
     }
 
     void apply(CatalogChange change) {
@@ -56,17 +54,18 @@ final class CatalogEditor {
             case CatalogChange.Rename(int id, String newName) -> rename(id, newName);
             case CatalogChange.Drop(int id) -> drop(id);
             case CatalogChange.CreateUser(String name, String verifier, Privilege privilege) ->
-                put(new User(nextId++, name, verifier, privilege));
+                users.add(new User(nextId++, name, verifier, privilege));
             case CatalogChange.AlterUser alter -> {
                 User user = getUser(alter.name());
-                put(new User(
-                        user.id(),
-                        user.name(),
-                        Objects.requireNonNullElse(alter.scramVerifier(), user.scramVerifier()),
-                        Objects.requireNonNullElse(alter.privilege(), user.privilege())));
+                users.set(
+                        users.indexOf(user),
+                        new User(
+                                user.id(),
+                                user.name(),
+                                Objects.requireNonNullElse(alter.scramVerifier(), user.scramVerifier()),
+                                Objects.requireNonNullElse(alter.privilege(), user.privilege())));
             }
-            case CatalogChange.DropUser(String name) ->
-                objects.remove(getUser(name).id());
+            case CatalogChange.DropUser(String name) -> users.remove(getUser(name));
             case CatalogChange.LockTables(TableLock lock) -> tableLocks.add(lock);
             case CatalogChange.UnlockTables(UUID ownerId) ->
                 tableLocks.removeIf(
@@ -99,8 +98,8 @@ final class CatalogEditor {
         TableLock lock = removeProvisionalLock(ownerId);
         UndoRecord undo = lock == null ? null : lock.undo();
         if (undo != null) {
-            undo.changedIds().forEach(objects::remove);
-            CatalogUndo.listObjects(undo.originals()).forEach(this::put);
+            undo.changedIds().forEach(this::remove);
+            undo.originals().listDefinitions().forEach(this::put);
             // A new revision invalidates the plans and the ALTER TABLE statements that were bound meanwhile.
             undo.originals().tables().forEach(table -> putTable(table.id(), table.storageId(), table, List.of()));
         }
@@ -114,18 +113,18 @@ final class CatalogEditor {
 
     private void restore(Catalog saved) {
         nextId = Math.max(nextId, saved.nextId());
-        List<User> users = Stream.concat(getAll(User.class).stream(), saved.users().stream())
-                .toList();
+        List<User> allUsers =
+                Stream.concat(users.stream(), saved.users().stream()).toList();
         for (Table table : saved.tables()) {
-            put(table.withStorageId(
-                    objects.get(table.id()) instanceof Table existing ? existing.storageId() : nextId++));
+            put(table.withStorageId(find(table.id()) instanceof Table existing ? existing.storageId() : nextId++));
         }
         Stream.of(saved.views(), saved.indexes(), saved.sequences())
-                .flatMap(List::stream)
+                .flatMap(Collection::stream)
                 .forEach(this::put);
         // This also gives a new id to an existing user whose id a saved relation has taken.
-        for (User user : users) {
-            if (getAll(User.class).stream().noneMatch(other -> other.name().equals(user.name()))) {
+        users.removeIf(user -> find(user.id()) != null);
+        for (User user : allUsers) {
+            if (users.stream().noneMatch(other -> other.name().equals(user.name()))) {
                 apply(new CatalogChange.CreateUser(user.name(), user.scramVerifier(), user.privilege()));
             }
         }
@@ -137,22 +136,28 @@ final class CatalogEditor {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE, "table \"" + current.name() + "\" was altered concurrently");
         }
-        for (Sequence sequence : getAll(Sequence.class)) {
-            if (sequence.ownerTableId() == table.id()) {
+        for (Sequence sequence : listOwned(table.id(), Sequence.class, Sequence::ownerTableId)) {
+            TableColumn column = table.columns().get(sequence.ownerColumn());
+            if (column.identity() == TableColumn.Identity.NONE) {
+                remove(sequence.id());
+            } else if (column.type().length() > sequence.type().length()) {
                 // Unlike in PostgreSQL this includes serial columns, because there is no ALTER SEQUENCE ... AS.
-                SqlType columnType = table.columns().get(sequence.ownerColumn()).type();
-                put(columnType.length() > sequence.type().length() ? sequence.withType(columnType) : sequence);
+                put(sequence.withType(column.type()));
             }
         }
-        putTable(table.id(), current.storageId(), table, newSequences);
-        objects.values().removeIf(object -> switch (object) {
-            case Index index ->
-                index.relationId() == table.id() && !table.getVisibleColumns().containsAll(index.getColumns());
-            case Sequence sequence ->
-                sequence.ownerTableId() == table.id()
-                        && table.columns().get(sequence.ownerColumn()).identity() == TableColumn.Identity.NONE;
-            default -> false;
-        });
+        for (Index index : listOwned(table.id(), Index.class, Index::relationId)) {
+            if (!table.getVisibleColumns().containsAll(index.getColumns())) {
+                remove(index.id());
+            }
+        }
+        putTable(
+                table.id(),
+                current.storageId(),
+                table,
+                newSequences.stream()
+                        .filter(sequence ->
+                                table.columns().get(sequence.ownerColumn()).identity() != TableColumn.Identity.NONE)
+                        .toList());
     }
 
     private void putTable(int id, int storageId, Table table, List<Sequence> newSequences) {
@@ -208,10 +213,9 @@ final class CatalogEditor {
     }
 
     private void drop(int id) {
-        Catalog.requireFound(objects.remove(id), id);
-        objects.values()
-                .removeIf(object -> (object instanceof Index index && index.relationId() == id)
-                        || (object instanceof Sequence sequence && sequence.ownerTableId() == id));
+        remove(get(CatalogObject.class, id).id());
+        listOwned(id, Index.class, Index::relationId).forEach(index -> remove(index.id()));
+        listOwned(id, Sequence.class, Sequence::ownerTableId).forEach(sequence -> remove(sequence.id()));
     }
 
     private int assignId(int requestedId) {
@@ -221,25 +225,45 @@ final class CatalogEditor {
     }
 
     private User getUser(String name) {
-        return getAll(User.class).stream()
+        return users.stream()
                 .filter(user -> user.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
     }
 
-    void put(CatalogObject object) {
-        objects.put(object.id(), object);
+    void put(CatalogObject relation) {
+        removedIds.remove(relation.id());
+        if (relation.equals(base.findDefinition(relation.id()))) {
+            changed.remove(relation.id());
+        } else {
+            changed.put(relation.id(), relation);
+        }
+    }
+
+    private void remove(int id) {
+        changed.remove(id);
+        if (base.findDefinition(id) != null) {
+            removedIds.add(id);
+        }
+    }
+
+    private @Nullable CatalogObject find(int id) {
+        return removedIds.contains(id) ? null : changed.getOrDefault(id, base.findDefinition(id));
     }
 
     private <T> T get(Class<T> type, int id) {
-        CatalogObject object = objects.get(id);
+        CatalogObject object = find(id);
         return Catalog.requireFound(type.isInstance(object) ? type.cast(object) : null, id);
     }
 
-    private <T> List<T> getAll(Class<T> type) {
-        return objects.values().stream()
+    private <T extends CatalogObject> List<T> listOwned(int ownerId, Class<T> type, ToIntFunction<T> getOwnerId) {
+        return Stream.concat(
+                        base.listDependents(ownerId, type).stream().map(CatalogObject::id), changed.keySet().stream())
+                .map(this::find)
                 .filter(type::isInstance)
                 .map(type::cast)
+                .filter(relation -> getOwnerId.applyAsInt(relation) == ownerId)
+                .distinct()
                 .toList();
     }
 }

@@ -17,14 +17,16 @@ public final class CatalogUndo {
     /** Returns whether going from {@code before} to {@code after} discards no rows, columns, constraints or objects. */
     public static boolean isReversible(Catalog before, Catalog after) {
         return !discardsData(before, after)
-                && before.tables().stream().allMatch(table -> keepsConstraints(table, after.getTable(table.id())))
-                && listObjects(before).stream().allMatch(object -> after.findRelation(object.id()) != null)
+                && selectOriginals(before, after).tables().stream()
+                        .allMatch(table -> keepsConstraints(table, after.getTable(table.id())))
+                && selectOriginals(before, after).listDefinitions().stream()
+                        .allMatch(object -> after.findRelation(object.id()) != null)
                 && after.users().equals(before.users());
     }
 
     /** Returns whether going from {@code before} to {@code after} drops or truncates a table, or drops a column. */
     public static boolean discardsData(Catalog before, Catalog after) {
-        return before.tables().stream().anyMatch(table -> {
+        return selectOriginals(before, after).tables().stream().anyMatch(table -> {
             Table changed = after.findTable(table.id());
             return changed == null
                     || changed.storageId() != table.storageId()
@@ -35,7 +37,7 @@ public final class CatalogUndo {
     /** Returns the change to apply to {@code current}. Objects that {@code after} did not change are left alone. Fails with 40001 if a changed table has been altered again. */
     public static CatalogChange createUndo(Catalog before, Catalog after, Catalog current) {
         List<CatalogChange> changes = new ArrayList<>();
-        for (CatalogObject object : listObjects(after)) {
+        for (CatalogObject object : listObjects(after.retainRelations(after.listChangedIds(before)))) {
             CatalogObject original = before.findRelation(object.id());
             if (original == null) {
                 changes.add(new CatalogChange.Drop(object.id()));
@@ -61,10 +63,10 @@ public final class CatalogUndo {
     /** Returns the change that removes from {@code current} only the constraints that {@code after} added. */
     public static CatalogChange createConstraintRemoval(Catalog before, Catalog after, Catalog current) {
         List<CatalogChange> changes = new ArrayList<>();
-        for (Table table : current.tables()) {
-            Table original = before.findTable(table.id());
-            Table changed = after.findTable(table.id());
-            if (original != null && changed != null && original.revision() != changed.revision()) {
+        for (Table changed : after.listChangedTables(before)) {
+            Table original = before.findTable(changed.id());
+            Table table = current.findTable(changed.id());
+            if (original != null && table != null && original.revision() != changed.revision()) {
                 changes.add(new CatalogChange.AlterTable(removeAddedConstraints(original, changed, table), List.of()));
             }
         }
@@ -139,8 +141,13 @@ public final class CatalogUndo {
                 table.localIndexes());
     }
 
+    /** Returns the relations of {@code before} that {@code after} has altered or dropped. */
+    private static Catalog selectOriginals(Catalog before, Catalog after) {
+        return before.retainRelations(after.listChangedIds(before));
+    }
+
     /** Lists owned objects before their owners, whose removal would take them along. */
-    static List<CatalogObject> listObjects(Catalog catalog) {
+    private static List<CatalogObject> listObjects(Catalog catalog) {
         return ImmutableList.copyOf(
                 Iterables.concat(catalog.indexes(), catalog.sequences(), catalog.views(), catalog.tables()));
     }

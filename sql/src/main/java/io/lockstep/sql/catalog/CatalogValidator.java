@@ -1,5 +1,6 @@
 package io.lockstep.sql.catalog;
 
+import com.google.common.collect.Iterables;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plan;
@@ -9,9 +10,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** Checks the invariants of a whole catalog, so that no interleaving of concurrent DDL can break them. */
+/** Checks the invariants that a change can affect, so that no interleaving of concurrent DDL can break them. */
 final class CatalogValidator {
     /** Every role recurses over inlined plans, whose size can double with each level of views. */
     private static final ViewSize MAX_VIEW_SIZE = new ViewSize(3000, 300);
@@ -30,15 +34,38 @@ final class CatalogValidator {
 
     /** Validates {@code catalog}; {@code previous} supplies the names of dropped objects. */
     static void validate(Catalog catalog, Catalog previous) {
-        checkUniqueNames(catalog.getRelations(), SqlState.DUPLICATE_TABLE, "relation");
+        Set<Integer> changedIds = catalog.listChangedIds(previous);
+        CatalogValidator validator = new CatalogValidator(catalog, previous);
+        checkUniqueNames(validator.listPossibleDuplicates(changedIds), SqlState.DUPLICATE_TABLE, "relation");
         checkUniqueNames(catalog.users(), SqlState.DUPLICATE_OBJECT, "role");
         if (hasAdministrator(previous) && !hasAdministrator(catalog)) {
             throw new SqlException(SqlState.OBJECT_IN_USE, "cannot remove the last user with the admin privilege");
         }
-        CatalogValidator validator = new CatalogValidator(catalog, previous);
-        catalog.tables().forEach(validator::checkTable);
-        catalog.views().forEach(view -> validator.checkView(view, new HashSet<>()));
-        catalog.indexes().forEach(validator::checkIndex);
+        List<CatalogObject> affected = validator.listAffected(changedIds);
+        Iterables.filter(affected, Table.class).forEach(validator::checkTable);
+        Iterables.filter(affected, View.class).forEach(view -> validator.checkView(view, new HashSet<>()));
+        Iterables.filter(affected, Index.class).forEach(validator::checkIndex);
+    }
+
+    /** Returns the changed relations, and the unchanged ones that have the name of one of them. */
+    private List<CatalogObject> listPossibleDuplicates(Set<Integer> changedIds) {
+        List<CatalogObject> changed = catalog.retainRelations(changedIds).getRelations();
+        Catalog replaced = previous.retainRelations(changedIds);
+        Stream<CatalogObject> unchanged = changed.stream()
+                .map(relation -> previous.findRelation(relation.name()))
+                .filter(Objects::nonNull)
+                .filter(relation -> replaced.findRelation(relation.id()) == null);
+        return Stream.concat(changed.stream(), unchanged).toList();
+    }
+
+    /** Returns the changed relations and those that depend on them. */
+    private List<CatalogObject> listAffected(Set<Integer> changedIds) {
+        Set<Integer> ids = new TreeSet<>(changedIds);
+        for (CatalogObject relation : previous.retainRelations(changedIds).getRelations()) {
+            catalog.listDependents(relation.id(), CatalogObject.class).forEach(dependent -> ids.add(dependent.id()));
+        }
+        catalog.listDerivedViews(changedIds).forEach(view -> ids.add(view.id()));
+        return catalog.listDefinitions(ids);
     }
 
     private static void checkUniqueNames(List<? extends CatalogObject> objects, String sqlState, String kind) {

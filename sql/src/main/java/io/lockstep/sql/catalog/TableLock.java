@@ -30,7 +30,9 @@ public record TableLock(
     public List<Integer> listRefilledTableIds(Catalog catalog) {
         return undo == null
                 ? List.of()
-                : catalog.tables().stream()
+                : undo.changedIds().stream()
+                        .map(catalog::findTable)
+                        .filter(Objects::nonNull)
                         .filter(undo::discardsRows)
                         .map(Table::id)
                         .toList();
@@ -39,7 +41,7 @@ public record TableLock(
     /** Returns this lock after its owner has provisionally changed {@code before} to {@code after}. */
     TableLock extend(Catalog before, Catalog after) {
         Set<Integer> lockedIds = new TreeSet<>(tableIds);
-        for (int id : UndoRecord.listChangedIds(before, after)) {
+        for (int id : after.listChangedIds(before)) {
             if (before.findTable(id) != null) {
                 addAncestorIds(before, id, lockedIds);
             }

@@ -1,12 +1,9 @@
 package io.lockstep.sql.catalog;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * What reverts the provisional changes of one transaction. While it exists, the shards keep the rows of its tables, and the
@@ -37,8 +34,8 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
     /** Returns the record that also reverts the change from {@code before} to {@code after}. */
     UndoRecord extend(Catalog before, Catalog after) {
         Set<Integer> ids = new TreeSet<>(changedIds);
-        List<CatalogObject> objects = new ArrayList<>(CatalogUndo.listObjects(originals));
-        for (int id : listChangedIds(before, after)) {
+        List<CatalogObject> objects = new ArrayList<>(originals.listDefinitions());
+        for (int id : after.listChangedIds(before)) {
             CatalogObject original = before.findRelation(id);
             if (ids.add(id) && original != null) {
                 objects.add(original);
@@ -53,15 +50,5 @@ public record UndoRecord(List<Integer> changedIds, Catalog originals) {
                             : object);
         }
         return new UndoRecord(List.copyOf(ids), editor.build(0));
-    }
-
-    /** Lists the relations that differ between {@code before} and the catalog {@code after} that was derived from it. */
-    static Set<Integer> listChangedIds(Catalog before, Catalog after) {
-        return Sets.symmetricDifference(
-                        ImmutableSet.copyOf(CatalogUndo.listObjects(before)),
-                        ImmutableSet.copyOf(CatalogUndo.listObjects(after)))
-                .stream()
-                .map(CatalogObject::id)
-                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

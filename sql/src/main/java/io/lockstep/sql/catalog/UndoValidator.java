@@ -23,7 +23,7 @@ public final class UndoValidator {
             boolean isOwner = change instanceof CatalogChange.Provisional provisional
                     && provisional.lock().ownerId().equals(lock.ownerId());
             if (!isOwner
-                    && UndoRecord.listChangedIds(before, after).stream()
+                    && after.listChangedIds(before).stream()
                             .anyMatch(id -> lock.tableIds().contains(id) || dependsOn(after, id, undo.changedIds()))) {
                 throw new SqlException(TableLock.CONFLICT);
             }

@@ -1,8 +1,10 @@
 package io.lockstep.sql.catalog;
 
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A materialized view. {@code plan} scans tables and other views; {@link Plans#inlineViews} makes it self-contained.
@@ -12,6 +14,18 @@ import java.util.List;
  */
 public record View(int id, String name, List<ResultColumn> columns, Plan plan, String sql, boolean isFlat)
         implements CatalogObject {
+    /** Returns the ids of the tables and views that {@code plan} scans. */
+    public List<Integer> listInputIds() {
+        return Plans.getScans(plan).stream()
+                .flatMap(scan -> switch (scan) {
+                    case Plan.TableScan input -> Stream.of(input.table().id());
+                    case Plan.ViewScan input -> Stream.of(input.viewId());
+                    case Plan.SystemScan _ -> Stream.<Integer>empty();
+                })
+                .distinct()
+                .toList();
+    }
+
     View withIdentity(int newId, String newName) {
         return new View(newId, newName, columns, plan, sql, isFlat);
     }

@@ -19,6 +19,7 @@ public final class BacklogMonitor {
     /** A dataflow that makes no progress for this long has failed rather than fallen behind. */
     private static final long MAX_REPORTED_STALL_MILLIS = 5000;
 
+    private final FlatJoinCache flatJoins = new FlatJoinCache();
     private final Draft draft;
     private final CutChain cuts;
     private final DataflowHealth health;
@@ -61,7 +62,7 @@ public final class BacklogMonitor {
             // The times of the known cuts date the heartbeats, however long those took to arrive.
             long stallMillis = cuts.computeLagMillis(advance.knownCut(), position.knownCut());
             if (lagMillis >= MIN_REPORTED_LAG_MILLIS && stallMillis < MAX_REPORTED_STALL_MILLIS) {
-                boolean hasFanOut = dataflow.definition().planLayout().hasFlatJoin();
+                boolean hasFanOut = flatJoins.hasFlatJoin(dataflow);
                 entries.add(new ViewBacklog.Entry(
                         dataflow.id(), position.appliedCut(), lagMillis, stallMillis >= MIN_STALL_MILLIS, hasFanOut));
             }

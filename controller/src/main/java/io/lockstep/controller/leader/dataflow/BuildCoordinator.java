@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.leader.MetadataEditor;
 import io.lockstep.controller.state.LedgerRecord;
@@ -24,7 +25,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs schema changes and rebuilds. A build starts hidden dataflows for whatever its future catalog requires and no
  * active dataflow computes. When they have caught up, one log entry publishes the catalog, activates them and retires
- * their predecessors at one cut. Builds run concurrently: each is planned again whenever the catalog changes.
+ * their predecessors at one cut. Builds run concurrently, as far as {@link BuildAdmission} allows: each is planned again
+ * whenever the catalog changes.
  */
 public final class BuildCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(BuildCoordinator.class);
@@ -44,11 +45,12 @@ public final class BuildCoordinator {
     /** How long a build waits for slow replicas once every partition is readable. */
     private static final long STRAGGLER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
-    private final Map<UUID, Long> plannedCatalogVersions = new HashMap<>();
+    private final Map<UUID, BuildPlan> plans = new HashMap<>();
     private final Draft draft;
     private final MetadataEditor metadata;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
+    private final BuildAdmission admission;
     private final ConditionTimer readableTimer;
 
     public BuildCoordinator(Draft draft, DataflowPlacer placer, DataflowHealth health) {
@@ -56,6 +58,7 @@ public final class BuildCoordinator {
         this.metadata = draft.metadata();
         this.placer = placer;
         this.health = health;
+        this.admission = new BuildAdmission(draft, health);
         this.readableTimer = new ConditionTimer(draft);
     }
 
@@ -92,7 +95,11 @@ public final class BuildCoordinator {
         draft.ledger().list(Build.class).forEach(this::advanceBuild);
     }
 
-    /** Rebuilds {@code indexIds} and, like every build, all indexes without an active dataflow. Returns its id. */
+    boolean admitsAutomaticRebuild() {
+        return admission.admitsAutomaticRebuild();
+    }
+
+    /** Rebuilds {@code indexIds}, and returns the id of the build. */
     UUID startIndexRebuild(List<Integer> indexIds) {
         UUID requestId =
                 new UUID(draft.loop().random().nextLong(), draft.loop().random().nextLong());
@@ -115,7 +122,6 @@ public final class BuildCoordinator {
         List<Long> remainingIds =
                 build.dataflowIds().stream().filter(id -> id != dataflowId).toList();
         draft.put(build.withDataflows(remainingIds, build.restartCount() + 1));
-        plannedCatalogVersions.remove(build.key());
     }
 
     /**
@@ -135,10 +141,7 @@ public final class BuildCoordinator {
     }
 
     private List<Integer> listIndexIds(int relationId) {
-        return metadata.listDataflows(Dataflow.State.ACTIVE).stream()
-                .filter(dataflow -> dataflow.definition().relationId() == relationId)
-                .map(Dataflow::indexId)
-                .toList();
+        return List.copyOf(DataflowSpec.listRequiredIndexIds(metadata.catalog(), relationId));
     }
 
     private void checkBuildLimit() {
@@ -149,36 +152,60 @@ public final class BuildCoordinator {
 
     private void advanceBuild(Build build) {
         try {
-            long catalogVersion = metadata.catalog().version();
-            boolean isPlanned = Objects.equals(plannedCatalogVersions.put(build.key(), catalogVersion), catalogVersion);
-            Build planned = isPlanned ? build : planDataflows(build);
-            if (planned.dataflowIds().stream().filter(this::isReady).count()
-                    == planned.dataflowIds().size()) {
-                activate(planned);
-            } else if (!planned.dataflowIds().equals(build.dataflowIds())) {
-                draft.put(planned);
+            BuildPlan plan = plans.get(build.key());
+            Build advanced = build;
+            if (plan == null || plan.catalogVersion() != metadata.catalog().version()) {
+                plan = BuildPlan.create(
+                        metadata.catalog(), computeNextCatalog(build), build.rebuiltIndexIds(), metadata.dataflows());
+                plans.put(build.key(), plan);
+                advanced = removeUnplannedDataflows(build, plan);
+            }
+            if (advanced.dataflowIds().size() < plan.specs().size()) {
+                startAdmittedDataflows(advanced, plan);
+            } else if (advanced.dataflowIds().stream().filter(this::isReady).count()
+                    == plan.specs().size()) {
+                activate(advanced, plan);
             }
         } catch (SqlException e) {
             abort(build.key(), e.error());
         }
     }
 
-    private Build planDataflows(Build build) {
-        List<Dataflow> active = metadata.listDataflows(Dataflow.State.ACTIVE);
-        List<Long> dataflowIds = new ArrayList<>();
-        List<DataflowSpec> specs = DataflowSpec.listRequired(computeNextCatalog(build)).stream()
-                .filter(spec -> build.rebuiltIndexIds().contains(spec.indexId())
-                        || active.stream().noneMatch(spec::isComputedBy))
-                .toList();
-        specs.forEach(spec -> spec.checkPlannable(metadata.current().settings().viewPartitions()));
-        for (DataflowSpec spec : specs) {
-            dataflowIds.add(build.dataflowIds().stream()
-                    .filter(id -> spec.isComputedBy(metadata.getDataflow(id)))
-                    .findFirst()
-                    .orElseGet(() -> placer.startDataflow(spec, draft.latestCut())));
+    private Build removeUnplannedDataflows(Build build, BuildPlan plan) {
+        Map<Integer, DataflowSpec> specsByIndexId = Maps.uniqueIndex(plan.specs(), DataflowSpec::indexId);
+        List<Long> keptIds = new ArrayList<>();
+        for (long dataflowId : build.dataflowIds()) {
+            Dataflow dataflow = metadata.getDataflow(dataflowId);
+            DataflowSpec spec = specsByIndexId.get(dataflow.indexId());
+            if (spec != null && spec.isComputedBy(dataflow)) {
+                keptIds.add(dataflowId);
+            } else {
+                metadata.removeDataflow(dataflowId);
+            }
         }
-        build.dataflowIds().stream().filter(id -> !dataflowIds.contains(id)).forEach(metadata::removeDataflow);
-        return build.withDataflows(dataflowIds, build.restartCount());
+        return keptIds.equals(build.dataflowIds()) ? build : storeBuild(build, keptIds);
+    }
+
+    private void startAdmittedDataflows(Build build, BuildPlan plan) {
+        Set<Integer> startedIndexIds = new HashSet<>(Lists.transform(
+                build.dataflowIds(), id -> metadata.getDataflow(id).indexId()));
+        List<DataflowSpec> admitted = plan.specs().stream()
+                .filter(spec -> !startedIndexIds.contains(spec.indexId()))
+                .limit(admission.countAdmissibleDataflows(build))
+                .toList();
+        admitted.forEach(
+                spec -> spec.checkPlannable(metadata.current().settings().viewPartitions()));
+        List<Long> dataflowIds = new ArrayList<>(build.dataflowIds());
+        admitted.forEach(spec -> dataflowIds.add(placer.startDataflow(spec, draft.latestCut())));
+        storeBuild(build, dataflowIds);
+    }
+
+    private Build storeBuild(Build build, List<Long> dataflowIds) {
+        Build updated = build.withDataflows(dataflowIds, build.restartCount());
+        if (!updated.equals(draft.ledger().find(Build.class, build.key()))) {
+            draft.put(updated);
+        }
+        return updated;
     }
 
     /** Applies the change with its reserved ids, so that its objects keep them however often it is planned. */
@@ -236,12 +263,9 @@ public final class BuildCoordinator {
                 && health.assessViews(dataflow, 0).stream().allMatch(partition -> partition.initializedCount() > 0);
     }
 
-    private void activate(Build build) {
+    private void activate(Build build, BuildPlan plan) {
         Catalog previous = metadata.catalog();
         Catalog catalog = computeNextCatalog(build);
-        Set<Integer> keptIndexIds =
-                new HashSet<>(Lists.transform(DataflowSpec.listRequired(catalog), DataflowSpec::indexId));
-        List<Dataflow> predecessors = metadata.listDataflows(Dataflow.State.ACTIVE);
         long cutNumber = draft.requireCut();
         if (build.change() instanceof CatalogChange.ConfirmProvisional(UUID ownerId)) {
             hideUnconfirmedCuts(previous, ownerId, cutNumber);
@@ -253,19 +277,28 @@ public final class BuildCoordinator {
                     dataflowId,
                     dataflow.definition().relationName(),
                     cutNumber);
-            keptIndexIds.remove(dataflow.indexId());
+
             metadata.putDataflow(dataflow.activateAt(cutNumber));
         }
-        predecessors.stream()
-                .filter(dataflow -> !keptIndexIds.contains(dataflow.indexId()))
-                .forEach(dataflow -> metadata.putDataflow(dataflow.retireAt(cutNumber)));
-        List<Integer> keptSequenceIds = Lists.transform(catalog.listRetained(Catalog::sequences), Sequence::id);
-        previous.listRetained(Catalog::sequences).stream()
-                .filter(sequence -> !keptSequenceIds.contains(sequence.id()))
-                .forEach(sequence -> draft.remove(new LedgerRecord.Counter(sequence.id(), 0)));
+        plan.obsoleteDataflowIds()
+                .forEach(id -> metadata.putDataflow(metadata.getDataflow(id).retireAt(cutNumber)));
+        Set<Integer> changedIds = catalog.listChangedIds(previous);
+        removeUnusedCounters(previous, catalog, changedIds);
         metadata.setCatalog(catalog);
-        long shardCatalogVersion = catalog.tables().equals(previous.tables()) ? 0 : catalog.version();
-        finish(new Outcome(build.key(), cutNumber, null, shardCatalogVersion));
+        boolean changesTables =
+                changedIds.stream().anyMatch(id -> previous.findTable(id) != null || catalog.findTable(id) != null);
+        finish(new Outcome(build.key(), cutNumber, null, changesTables ? catalog.version() : 0));
+    }
+
+    /** Removes the counters of the sequences that neither exist in {@code catalog} nor can be restored by a rollback. */
+    private void removeUnusedCounters(Catalog previous, Catalog catalog, Set<Integer> changedIds) {
+        Set<Integer> retainedIds = new HashSet<>(
+                Lists.transform(catalog.retainRelations(changedIds).listRetained(Catalog::sequences), Sequence::id));
+        for (Sequence sequence : previous.retainRelations(changedIds).listRetained(Catalog::sequences)) {
+            if (catalog.findSequence(sequence.id()) == null && !retainedIds.contains(sequence.id())) {
+                draft.remove(new LedgerRecord.Counter(sequence.id(), 0));
+            }
+        }
     }
 
     /** At the cuts before {@code cutNumber}, a view of a refilled table holds only a part of the owner's transaction. */
@@ -292,7 +325,7 @@ public final class BuildCoordinator {
         if (build != null) {
             draft.remove(build);
         }
-        plannedCatalogVersions.remove(outcome.key());
+        plans.remove(outcome.key());
         draft.recordOutcome(outcome);
     }
 }

@@ -22,10 +22,11 @@ final class ConditionTimer {
             reset(dataflowId);
             return false;
         }
-        if (!startNanosByDataflowId.containsKey(dataflowId)) {
+        // Removed dataflows are forgotten once they are the majority, which takes amortized constant time.
+        if (startNanosByDataflowId.size() > 2 * draft.metadata().dataflows().size()) {
             startNanosByDataflowId
                     .keySet()
-                    .retainAll(draft.metadata().current().dataflows().keySet());
+                    .retainAll(draft.metadata().dataflows().keySet());
         }
         long nowNanos = draft.loop().nowNanos();
         return nowNanos - startNanosByDataflowId.computeIfAbsent(dataflowId, _ -> nowNanos) >= durationNanos;

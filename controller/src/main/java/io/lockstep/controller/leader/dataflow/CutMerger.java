@@ -21,6 +21,7 @@ public final class CutMerger {
     /** Applies to a dataflow that has needed merging within the history retention. */
     private static final long CONTINUATION_LAG_MILLIS = 300;
 
+    private final FlatJoinCache flatJoins = new FlatJoinCache();
     private final Draft draft;
     private final CutChain committedCuts;
     private final DataflowHealth health;
@@ -61,7 +62,7 @@ public final class CutMerger {
                 : committedCuts.computeLagMillis(
                         appliedCut, position == null ? committedCuts.latestCut().number() : position.knownCut());
         if (lagMillis < (isContinuation ? CONTINUATION_LAG_MILLIS : START_LAG_MILLIS)
-                || !dataflow.definition().planLayout().hasFlatJoin()) {
+                || !flatJoins.hasFlatJoin(dataflow)) {
             return merged;
         }
         if (!isContinuation && open == null) {

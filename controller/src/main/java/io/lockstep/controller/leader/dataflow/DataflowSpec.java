@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
@@ -8,13 +9,13 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -23,16 +24,26 @@ public record DataflowSpec(
         int relationId, String relationName, int indexId, Plan plan, List<SortKey> keys, boolean flat) {
     private static final List<SortKey> IMPLICIT_KEYS = List.of(SortKey.ascending(0));
 
-    /** Returns one specification per declared index, and one per view without any. */
-    static List<DataflowSpec> listRequired(Catalog catalog) {
-        List<DataflowSpec> specs = new ArrayList<>();
-        for (View view : catalog.views()) {
-            if (catalog.getIndexes(view.id()).isEmpty()) {
-                specs.add(create(catalog, view.id(), view.id(), IMPLICIT_KEYS));
-            }
-        }
-        catalog.indexes().forEach(index -> specs.add(create(catalog, index.relationId(), index.id(), index.keys())));
-        return specs;
+    /** Returns the declared indexes of a table or view, or the implicit index of a view without any. */
+    static List<Integer> listRequiredIndexIds(Catalog catalog, int relationId) {
+        List<Integer> declaredIds = Lists.transform(catalog.getIndexes(relationId), Index::id);
+        return declaredIds.isEmpty() && catalog.findView(relationId) != null ? List.of(relationId) : declaredIds;
+    }
+
+    static boolean isRequired(Catalog catalog, int indexId) {
+        return listRequiredIndexIds(catalog, getRelationId(catalog, indexId)).contains(indexId);
+    }
+
+    /** Returns the table or view of the declared index {@code id}, or otherwise {@code id} itself. */
+    static int getRelationId(Catalog catalog, int id) {
+        Index index = catalog.findIndex(id);
+        return index == null ? id : index.relationId();
+    }
+
+    /** Returns the specification of an index that {@link #isRequired}. */
+    static DataflowSpec createForIndex(Catalog catalog, int indexId) {
+        Index index = catalog.findIndex(indexId);
+        return create(catalog, getRelationId(catalog, indexId), indexId, index == null ? IMPLICIT_KEYS : index.keys());
     }
 
     public static DataflowSpec createChangeFeed(Catalog catalog, int relationId) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.primitives.Longs;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.leader.MetadataEditor;
 import io.lockstep.controller.leader.dataflow.DataflowHealth.Partition;
@@ -13,7 +12,6 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
-import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +37,7 @@ public final class DataflowSupervisor {
     private final MetadataEditor metadata;
     private final BuildCoordinator builds;
     private final AutomaticRebuilds rebuilds;
+    private final MissingDataflows missingDataflows;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
     private final ConditionTimer failedTimer;
@@ -51,6 +50,7 @@ public final class DataflowSupervisor {
         this.metadata = draft.metadata();
         this.builds = builds;
         this.rebuilds = new AutomaticRebuilds(draft, builds);
+        this.missingDataflows = new MissingDataflows(draft, builds);
         this.placer = placer;
         this.health = health;
         this.failedTimer = new ConditionTimer(draft);
@@ -61,11 +61,12 @@ public final class DataflowSupervisor {
 
     public void superviseDataflows() {
         placer.moveDataflows();
-        rebuildAfterHistoryRestart();
         metadata.listDataflows(Dataflow.State.BUILDING).forEach(this::superviseHidden);
-        builds.advanceBuilds();
+        advanceBuilds();
         rebuilds.updateAttempts();
-        metadata.listDataflows(Dataflow.State.ACTIVE).forEach(this::superviseActive);
+        boolean canRebuild =
+                metadata.current().shards().stream().allMatch(shard -> shard.leaderId() != GroupPlacement.NO_LEADER);
+        metadata.listDataflows(Dataflow.State.ACTIVE).forEach(dataflow -> superviseActive(dataflow, canRebuild));
         for (Dataflow dataflow : metadata.listDataflows(Dataflow.State.RETIRED)) {
             if (retiredTimer.hasHeld(dataflow.id(), true, RETIRED_RETENTION_NANOS)) {
                 metadata.removeDataflow(dataflow.id());
@@ -73,16 +74,10 @@ public final class DataflowSupervisor {
         }
     }
 
-    /** Waits for every shard's position, because the first cut of a restarted history is empty. */
-    private void rebuildAfterHistoryRestart() {
-        Catalog catalog = metadata.catalog();
-        boolean needsDataflows =
-                !catalog.views().isEmpty() || !catalog.indexes().isEmpty();
-        if (needsDataflows
-                && metadata.current().dataflows().isEmpty()
-                && Longs.min(draft.latestCut().indexes()) > 0) {
-            builds.startIndexRebuild(List.of());
-        }
+    /** Activates the builds that are ready, and starts those that have waited for them. */
+    public void advanceBuilds() {
+        builds.advanceBuilds();
+        missingDataflows.startBuilds();
     }
 
     private void superviseHidden(Dataflow dataflow) {
@@ -102,10 +97,7 @@ public final class DataflowSupervisor {
         }
     }
 
-    private void superviseActive(Dataflow dataflow) {
-        List<Dataflow> building = metadata.listDataflows(Dataflow.State.BUILDING).stream()
-                .filter(hidden -> !hidden.definition().isChangeFeed())
-                .toList();
+    private void superviseActive(Dataflow dataflow, boolean canRebuild) {
         List<Partition> partitions = health.assessAll(dataflow);
         // A failed replica can copy a sibling that is down, if that returns in time.
         String failure = findReportedFailure(
@@ -114,21 +106,29 @@ public final class DataflowSupervisor {
                         .filter(partition -> partition.downCount() == 0)
                         .toList(),
                 0);
-        boolean isLost = hasLostPartition(dataflow, partitions);
+        boolean isLost = hasLostPartition(dataflow, partitions, canRebuild);
         if (partitions.stream().allMatch(partition -> partition.caughtUpCount() > 0)) {
             rebuilds.onReplicasAvailable(dataflow);
         }
-        if (building.stream().anyMatch(hidden -> hidden.indexId() == dataflow.indexId())) {
+        boolean isOutdated = hasOutdatedPartitionCounts(dataflow.definition());
+        if ((failure == null && !isLost && !isOutdated)
+                || isBeingReplaced(dataflow)
+                || !builds.admitsAutomaticRebuild()) {
             return;
         }
         if (failure != null) {
             rebuilds.requestRebuild(dataflow, failure, /* isCancellable= */ false);
         } else if (isLost) {
             rebuilds.requestRebuild(dataflow, NO_USABLE_REPLICA, /* isCancellable= */ true);
-        } else if (building.isEmpty() && hasOutdatedPartitionCounts(dataflow.definition())) {
+        } else if (draft.ledger().list(LedgerRecord.Build.class).isEmpty()) {
             // Repartitioning is not urgent, so it needs memory for only one extra dataflow at a time.
             rebuilds.requestRebuild(dataflow, "the partition counts changed", /* isCancellable= */ false);
         }
+    }
+
+    private boolean isBeingReplaced(Dataflow dataflow) {
+        return metadata.dataflows().listByRelation(dataflow.definition().relationId()).stream()
+                .anyMatch(other -> other.state() == Dataflow.State.BUILDING && other.indexId() == dataflow.indexId());
     }
 
     private boolean hasOutdatedPartitionCounts(DataflowDefinition definition) {
@@ -147,9 +147,7 @@ public final class DataflowSupervisor {
     }
 
     /** The timeouts do not run while a shard has no leader, as during a staggered start: no rebuild could finish. */
-    private boolean hasLostPartition(Dataflow dataflow, List<Partition> partitions) {
-        boolean canRebuild =
-                metadata.current().shards().stream().allMatch(shard -> shard.leaderId() != GroupPlacement.NO_LEADER);
+    private boolean hasLostPartition(Dataflow dataflow, List<Partition> partitions, boolean canRebuild) {
         boolean isDown = partitions.stream()
                 .anyMatch(partition -> partition.initializedCount() == 0 && partition.downCount() > 0);
         boolean isUninitialized = partitions.stream().anyMatch(partition -> partition.initializedCount() == 0);

@@ -1,0 +1,100 @@
+package io.lockstep.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.plan.Plans;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The controller's work follows what a change affects, not the size of the catalog. */
+class LargeCatalogTest {
+    private static final int VIEW_COUNT = 30;
+
+    private final ControllerCluster cluster = new ControllerCluster(1, 3);
+    private final Table table = cluster.createTable("t");
+
+    @Test
+    void failedViewsAreRebuiltAFewAtATime() {
+        Set<Long> failedIds = createViews();
+        cluster.hasFailed = dataflow -> failedIds.contains(dataflow.id());
+        cluster.isScanning = dataflow -> dataflow.definition().relationName().startsWith("v");
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.listDataflows(Dataflow.State.BUILDING)).hasSize(4);
+
+        cluster.createView("unrelated", Plans.scanTable(table));
+
+        cluster.isScanning = _ -> false;
+        cluster.runUntil(
+                () -> cluster.listDataflows(Dataflow.State.ACTIVE).stream().noneMatch(cluster.hasFailed));
+        assertThat(cluster.listDataflows(Dataflow.State.ACTIVE)).hasSize(VIEW_COUNT + 1);
+    }
+
+    @Test
+    void largeBuildScansAFewDataflowsAtATimeAndActivatesAllAtOneCutAfterAFailover() {
+        Set<Long> originalIds = createViews();
+        cluster.isScanning = dataflow -> !originalIds.contains(dataflow.id());
+        int leaderId = cluster.getLeaderId();
+        ControllerCluster.Result<Long> truncation = cluster.startCall(
+                (leaderId + 1) % 3,
+                (client, onValue, onError) -> client.changeCatalog(
+                        new CatalogChange.TruncateTable(table.id(), CatalogObject.UNASSIGNED_ID),
+                        onValue::accept,
+                        onError));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.listDataflows(Dataflow.State.BUILDING)).hasSize(4);
+
+        cluster.crashNode(leaderId);
+        cluster.startNode(leaderId);
+        cluster.isScanning = _ -> false;
+        cluster.awaitValue(truncation);
+
+        List<Dataflow> active = cluster.listDataflows(Dataflow.State.ACTIVE);
+        assertThat(active).hasSize(VIEW_COUNT).noneMatch(dataflow -> originalIds.contains(dataflow.id()));
+        assertThat(active)
+                .extracting(Dataflow::activeFromCut)
+                .containsOnly(active.getFirst().activeFromCut());
+    }
+
+    @Test
+    void concurrentBuildsQueueWithoutDelayingChangesThatBuildNothing() {
+        cluster.isScanning = _ -> true;
+        List<ControllerCluster.Result<Long>> results = IntStream.range(0, VIEW_COUNT)
+                .mapToObj(
+                        index -> cluster.startChange(ControllerCluster.defineView("v" + index, Plans.scanTable(table))))
+                .toList();
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.createTable("unrelated");
+        assertThat(cluster.listDataflows(Dataflow.State.BUILDING)).hasSize(8);
+
+        cluster.isScanning = _ -> false;
+        results.forEach(cluster::awaitValue);
+        assertThat(cluster.listDataflows(Dataflow.State.ACTIVE)).hasSize(VIEW_COUNT);
+    }
+
+    @Test
+    void everyNodeSharesUnchangedDefinitionsBetweenVersions() {
+        List<Table> before = listCopiesOfTable();
+        cluster.createTable("unrelated");
+
+        assertThat(listCopiesOfTable())
+                .zipSatisfy(before, (actual, expected) -> assertThat(actual).isSameAs(expected));
+    }
+
+    private List<Table> listCopiesOfTable() {
+        return cluster.members.values().stream()
+                .map(member -> member.view().metadata().catalog().getTable(table.id()))
+                .toList();
+    }
+
+    private Set<Long> createViews() {
+        IntStream.range(0, VIEW_COUNT).forEach(index -> cluster.createView("v" + index, Plans.scanTable(table)));
+        return Set.copyOf(cluster.getMetadata().dataflows().keySet());
+    }
+}

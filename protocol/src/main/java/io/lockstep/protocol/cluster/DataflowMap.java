@@ -1,0 +1,74 @@
+package io.lockstep.protocol.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ForwardingMap;
+import io.lockstep.runtime.codec.EncodedAs;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+
+/** An immutable map of dataflows by id, in that order. An update takes logarithmic time and shares the other entries. */
+public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements EncodedAs<Map<Long, Dataflow>> {
+    private record RelationKey(int relationId, long dataflowId) {
+        static final Comparator<RelationKey> ORDER =
+                Comparator.comparingInt(RelationKey::relationId).thenComparingLong(RelationKey::dataflowId);
+
+        RelationKey(Dataflow dataflow) {
+            this(dataflow.definition().relationId(), dataflow.id());
+        }
+    }
+
+    private final TreePMap<Long, Dataflow> byId;
+    private final TreePSet<RelationKey> relationKeys;
+
+    public DataflowMap(Map<Long, Dataflow> dataflows) {
+        this(
+                TreePMap.from(dataflows),
+                TreePSet.from(
+                        RelationKey.ORDER,
+                        dataflows.values().stream().map(RelationKey::new).toList()));
+    }
+
+    private DataflowMap(TreePMap<Long, Dataflow> byId, TreePSet<RelationKey> relationKeys) {
+        this.byId = byId;
+        this.relationKeys = relationKeys;
+    }
+
+    /** Adds {@code dataflow}, or replaces the one with its id. */
+    public DataflowMap plus(Dataflow dataflow) {
+        return new DataflowMap(byId.plus(dataflow.id(), dataflow), relationKeys.plus(new RelationKey(dataflow)));
+    }
+
+    public DataflowMap minus(long dataflowId) {
+        Dataflow dataflow = byId.get(dataflowId);
+        return dataflow == null
+                ? this
+                : new DataflowMap(byId.minus(dataflowId), relationKeys.minus(new RelationKey(dataflow)));
+    }
+
+    /** Returns the dataflows of a table or view, in every state. */
+    public List<Dataflow> listByRelation(int relationId) {
+        return relationKeys.subSet(new RelationKey(relationId, 0), new RelationKey(relationId, Long.MAX_VALUE)).stream()
+                .map(key -> requireNonNull(byId.get(key.dataflowId())))
+                .toList();
+    }
+
+    public List<Dataflow> listActive(int relationId) {
+        return listByRelation(relationId).stream()
+                .filter(dataflow -> dataflow.state() == Dataflow.State.ACTIVE)
+                .toList();
+    }
+
+    @Override
+    public Map<Long, Dataflow> toEncodedForm() {
+        return byId;
+    }
+
+    @Override
+    protected Map<Long, Dataflow> delegate() {
+        return byId;
+    }
+}
