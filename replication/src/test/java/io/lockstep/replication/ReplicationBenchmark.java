@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
 import io.lockstep.runtime.system.peer.ClusterSecret;
@@ -72,7 +73,11 @@ public final class ReplicationBenchmark {
         PeerSettings settings =
                 new PeerSettings(nodeId, "127.0.0.1:" + (firstPort + nodeId), new ClusterSecret("0".repeat(32)), false);
         SystemRuntime runtime = new SystemRuntime(
-                settings, 1, new SystemDisk(directory.resolve(Integer.toString(nodeId))), new SimpleMeterRegistry());
+                settings,
+                1,
+                new SystemDisk(directory.resolve(Integer.toString(nodeId))),
+                new MemoryPool("computations", 0),
+                new SimpleMeterRegistry());
         NODE_IDS.forEach(peerId -> runtime.network().setPeerAddress(peerId, "127.0.0.1:" + (firstPort + peerId)));
         RaftHost host = RaftHost.open(
                 runtime,

@@ -1,8 +1,11 @@
 package io.lockstep.runtime;
 
+import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.work.ComputeThread;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,4 +50,13 @@ public interface EventLoop extends Executor {
     default <T> void runInBackground(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
         runBlocking(work, onSuccess, onFailure);
     }
+
+    /**
+     * Runs CPU-bound {@code work}, which must not throw, on another thread, then {@code onResult} on this loop. Roles
+     * use it through {@link io.lockstep.runtime.work.Computation}.
+     */
+    <T> void runOnComputeThread(Function<ComputeThread, T> work, Consumer<T> onResult);
+
+    /** Returns the pool that the computations of all loops of this node share. */
+    MemoryPool computationMemory();
 }

@@ -29,6 +29,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
     public enum Pool {
         AUDIT,
         CLIENT_MESSAGES,
+        COMPUTATIONS,
         QUERY_OPERATORS,
     }
 
@@ -61,6 +62,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
             return switch (pool) {
                 case AUDIT -> auditBytes();
                 case CLIENT_MESSAGES -> Math.max(getBudget(Role.GATEWAY) / 4, 2L * PgConnection.MAX_MESSAGE_BYTES);
+                case COMPUTATIONS -> Math.max(getBudget(Role.GATEWAY) / 2, 104L << 20);
                 case QUERY_OPERATORS -> getBudget(Role.GATEWAY) / 2;
             };
         }

@@ -55,8 +55,15 @@ public final class NodeProcess {
             Thread.ofPlatform().name("sql-warm-up").daemon().start(Analyzer::warmUp);
             Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::populate);
             PrometheusMeterRegistry metrics = createMetrics(directory);
-            SystemRuntime runtime =
-                    new SystemRuntime(config.peers(), config.loopCount(), new SystemDisk(directory), metrics);
+            SystemRuntime runtime = new SystemRuntime(
+                    config.peers(),
+                    config.loopCount(),
+                    new SystemDisk(directory),
+                    config.memory()
+                            .shares()
+                            .createPool(MemoryPlan.Pool.COMPUTATIONS)
+                            .registerMetrics(metrics),
+                    metrics);
             config.seeds().forEach(runtime.network()::setPeerAddress);
             // By default RocksDB unpacks into a new temporary file, which every crash would leave behind.
             NativeLibraryLoader.getInstance().loadLibrary(directory.toString());

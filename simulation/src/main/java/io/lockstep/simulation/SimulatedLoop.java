@@ -2,6 +2,8 @@ package io.lockstep.simulation;
 
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.work.ComputeThread;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** An event loop in virtual time. Random task latencies vary how the loops of one process interleave. */
@@ -20,15 +24,17 @@ public final class SimulatedLoop implements EventLoop {
 
     private final Simulation simulation;
     private final SimulatedNode node;
+    private final MemoryPool computationMemory;
     private final FifoChannel tasks;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final Set<BlockingCall<?>> unstartedCalls = new LinkedHashSet<>();
     private boolean paused;
     private boolean terminated;
 
-    SimulatedLoop(Simulation simulation, SimulatedNode node) {
+    SimulatedLoop(Simulation simulation, SimulatedNode node, MemoryPool computationMemory) {
         this.simulation = simulation;
         this.node = node;
+        this.computationMemory = computationMemory;
         this.tasks = new FifoChannel(simulation);
     }
 
@@ -85,6 +91,16 @@ public final class SimulatedLoop implements EventLoop {
         });
     }
 
+    @Override
+    public <T> void runOnComputeThread(Function<ComputeThread, T> work, Consumer<T> onResult) {
+        runBlocking(() -> work.apply(new InlineComputeThread()), onResult, node::halt);
+    }
+
+    @Override
+    public MemoryPool computationMemory() {
+        return computationMemory;
+    }
+
     /** Defers all events of this loop until {@link #resume}. */
     public void pause() {
         paused = true;
@@ -125,6 +141,17 @@ public final class SimulatedLoop implements EventLoop {
 
     private void scheduleBlockingStep(Runnable step) {
         simulation.schedule(1 + random().nextLong(node.maxBlockingNanos() / 2 + 1), () -> runTask(step));
+    }
+
+    /** Simulated blocking work runs as a task of its loop, so it can use the loop's state directly. */
+    private static final class InlineComputeThread implements ComputeThread {
+        @Override
+        public void yieldCore() {}
+
+        @Override
+        public <T> T callOnLoop(Supplier<T> call) {
+            return call.get();
+        }
     }
 
     private static final class BlockingCall<T> {

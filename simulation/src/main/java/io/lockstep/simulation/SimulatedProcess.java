@@ -5,6 +5,7 @@ import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import java.util.random.RandomGenerator;
 
 /** The {@link NodeRuntime} of one process start. Once the process has ended, none of its tasks runs. */
 public final class SimulatedProcess implements NodeRuntime {
+    private static final long COMPUTATION_MEMORY_BYTES = 128 << 20;
+
+    private final MemoryPool computationMemory = new MemoryPool("computations", COMPUTATION_MEMORY_BYTES);
     private final Simulation simulation;
     private final SimulatedNode node;
     private final List<SimulatedLoop> loops = new ArrayList<>();
@@ -29,7 +33,7 @@ public final class SimulatedProcess implements NodeRuntime {
         this.node = node;
         this.endpoints = new ProcessEndpoints(simulation, this);
         for (int i = 0; i < loopCount; i++) {
-            loops.add(new SimulatedLoop(simulation, node));
+            loops.add(new SimulatedLoop(simulation, node, computationMemory));
         }
     }
 

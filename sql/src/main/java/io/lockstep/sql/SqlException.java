@@ -1,5 +1,7 @@
 package io.lockstep.sql;
 
+import io.lockstep.runtime.memory.MemoryLimitException;
+import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,12 @@ public final class SqlException extends RuntimeException {
     public static SqlError convertFailure(Throwable failure, String messagePrefix) {
         if (failure instanceof SqlException e) {
             return e.error();
+        }
+        if (failure instanceof MemoryLimitException) {
+            return new SqlError(SqlState.OUT_OF_MEMORY, String.valueOf(failure.getMessage()));
+        }
+        if (failure instanceof CancellationException) {
+            return new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
         }
         if (failure instanceof StackOverflowError) {
             return new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");

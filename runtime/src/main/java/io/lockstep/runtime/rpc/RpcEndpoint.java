@@ -1,8 +1,12 @@
 package io.lockstep.runtime.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.MessageHandler;
 import io.lockstep.runtime.Network;
@@ -13,6 +17,9 @@ import java.util.function.Function;
 
 /** Adds request and response matching to an {@link Endpoint}. Use it on the event loop of its lane. */
 public final class RpcEndpoint {
+    private static final long KEEP_ALIVE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long KEEP_ALIVE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
     /** Serves requests. The network may deliver one request twice. */
     @FunctionalInterface
     public interface RequestHandler {
@@ -24,7 +31,19 @@ public final class RpcEndpoint {
 
     record Response(long callId, Message body) implements Message {}
 
-    private record PendingCall(Consumer<Message> onResponse, Cancellable timer) {}
+    /** Tells a caller that its request is still being served, and asks whether it still waits. */
+    record KeepAlive(long callId) implements Message {}
+
+    record KeepAliveResponse(boolean isWaiting) implements Message {}
+
+    private record PendingCall(Consumer<Message> onResponse, long timeoutNanos, Runnable onExpiry, Cancellable timer) {}
+
+    private record Responder(RpcEndpoint rpc, Address caller, long callId) implements Consumer<Message> {
+        @Override
+        public void accept(Message response) {
+            rpc.endpoint.send(caller, new Response(callId, response));
+        }
+    }
 
     private final Long2ObjectMap<PendingCall> pendingCalls = new Long2ObjectOpenHashMap<>();
     private final RequestHandler handler;
@@ -58,22 +77,55 @@ public final class RpcEndpoint {
             lastCallId = endpoint.loop().random().nextLong();
         }
         long callId = ++lastCallId;
-        Cancellable timer = endpoint.loop().schedule(timeoutNanos, () -> {
+        startTimer(callId, onResponse, timeoutNanos, () -> {
             pendingCalls.remove(callId);
             onTimeout.run();
         });
-        pendingCalls.put(callId, new PendingCall(onResponse, timer));
         endpoint.send(destination, new Request(callId, request));
         return () -> {
-            pendingCalls.remove(callId);
-            timer.cancel();
+            PendingCall call = pendingCalls.remove(callId);
+            if (call != null) {
+                call.timer().cancel();
+            }
         };
+    }
+
+    /**
+     * Renews the timeout of a request that may take long to serve, until the result is cancelled.
+     *
+     * @param responder as passed to {@link RequestHandler#onRequest}
+     * @param onAbandoned runs once if the caller has cancelled the call or has become unreachable
+     */
+    public static Cancellable keepAlive(Consumer<Message> responder, Runnable onAbandoned) {
+        return responder instanceof Responder call ? new KeepAliveTimer(call, onAbandoned) : Cancellable.NONE;
+    }
+
+    private void startTimer(long callId, Consumer<Message> onResponse, long timeoutNanos, Runnable onExpiry) {
+        pendingCalls.put(
+                callId,
+                new PendingCall(
+                        onResponse, timeoutNanos, onExpiry, endpoint.loop().schedule(timeoutNanos, onExpiry)));
+    }
+
+    private boolean tryRenewTimeout(long callId) {
+        PendingCall call = pendingCalls.get(callId);
+        if (call != null) {
+            call.timer().cancel();
+            startTimer(callId, call.onResponse(), call.timeoutNanos(), call.onExpiry());
+        }
+        return call != null;
     }
 
     private void onMessage(Address sender, Message message) {
         switch (message) {
-            case Request(long callId, Message body) ->
-                handler.onRequest(sender, body, response -> endpoint.send(sender, new Response(callId, response)));
+            case Request(long callId, Message body) -> {
+                Responder responder = new Responder(this, sender, callId);
+                if (body instanceof KeepAlive keepAlive) {
+                    responder.accept(new KeepAliveResponse(tryRenewTimeout(keepAlive.callId())));
+                } else {
+                    handler.onRequest(sender, body, responder);
+                }
+            }
             case Response(long callId, Message body) -> {
                 PendingCall call = pendingCalls.remove(callId);
                 if (call != null) {
@@ -82,6 +134,47 @@ public final class RpcEndpoint {
                 }
             }
             default -> handler.onRequest(sender, message, _ -> {});
+        }
+    }
+
+    private static final class KeepAliveTimer implements Cancellable {
+        private final Responder call;
+        private final EventLoop loop;
+        private final Runnable onAbandoned;
+        private long deadlineNanos;
+        private Cancellable timer;
+
+        KeepAliveTimer(Responder call, Runnable onAbandoned) {
+            this.call = call;
+            this.loop = call.rpc().endpoint.loop();
+            this.onAbandoned = onAbandoned;
+            this.deadlineNanos = loop.nowNanos() + KEEP_ALIVE_TIMEOUT_NANOS;
+            this.timer = loop.schedule(KEEP_ALIVE_INTERVAL_NANOS, this::sendKeepAlive);
+        }
+
+        @Override
+        public void cancel() {
+            timer.cancel();
+        }
+
+        private void sendKeepAlive() {
+            if (loop.nowNanos() - deadlineNanos >= 0) {
+                onAbandoned.run();
+                return;
+            }
+            timer = loop.schedule(KEEP_ALIVE_INTERVAL_NANOS, this::sendKeepAlive);
+            var _ = call.rpc()
+                    .call(
+                            call.caller(),
+                            new KeepAlive(call.callId()),
+                            KEEP_ALIVE_TIMEOUT_NANOS,
+                            this::onResponse,
+                            () -> {});
+        }
+
+        private void onResponse(Message response) {
+            deadlineNanos =
+                    loop.nowNanos() + (((KeepAliveResponse) response).isWaiting() ? KEEP_ALIVE_TIMEOUT_NANOS : 0);
         }
     }
 }

@@ -10,10 +10,12 @@ import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.system.peer.PeerNetwork;
 import io.lockstep.runtime.system.peer.PeerSettings;
 import io.lockstep.runtime.system.transport.ClientChannel;
 import io.lockstep.runtime.system.transport.ClientEncryption;
+import io.lockstep.runtime.system.transport.ComputeThreads;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,15 +50,20 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private final MeterRegistry metrics;
     private final RandomGenerator secretRandom = new SecureRandom();
 
-    public SystemRuntime(PeerSettings peerSettings, int loopCount, Disk disk, MeterRegistry metrics) {
+    public SystemRuntime(
+            PeerSettings peerSettings, int loopCount, Disk disk, MemoryPool computationMemory, MeterRegistry metrics) {
         checkArgument(
                 loopCount >= 1 && loopCount <= LANE_COUNT,
                 "the event loop count must be between 1 and %s, not %s",
                 LANE_COUNT,
                 loopCount);
+        // The other half of the cores stays free for the loops.
+        int computeCoreCount =
+                Math.ceilDiv(Math.min(loopCount, Runtime.getRuntime().availableProcessors()), 2);
+        var computeThreads = new ComputeThreads(computeCoreCount, computationMemory);
         this.loops = IntStream.range(0, loopCount)
-                .mapToObj(
-                        index -> new SystemEventLoop("loop-" + index, blockingExecutor, backgroundExecutor, this::halt))
+                .mapToObj(index -> new SystemEventLoop(
+                        "loop-" + index, blockingExecutor, backgroundExecutor, computeThreads, this::halt))
                 .toList();
         // A burst of new peers may take half of the cores, and no more.
         this.handshakeExecutor = startPool("handshake-", Math.ceilDiv(loopCount, 2));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.runtime.system.peer.ClusterSecret;
 import io.lockstep.runtime.system.peer.PeerSettings;
@@ -86,7 +87,8 @@ class PeerNetworkTest {
             throws IOException {
         PeerSettings settings =
                 new PeerSettings(nodeId, "127.0.0.1:" + address.getPort(), new ClusterSecret(secret), tls);
-        SystemRuntime runtime = new SystemRuntime(settings, 2, new SystemDisk(directory), new SimpleMeterRegistry());
+        SystemRuntime runtime = new SystemRuntime(
+                settings, 2, new SystemDisk(directory), new MemoryPool("computations", 0), new SimpleMeterRegistry());
         runtime.start();
         runtime.listenForPeers(address);
         return runtime;

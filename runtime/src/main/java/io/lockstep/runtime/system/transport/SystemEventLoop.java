@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.work.ComputeThread;
 import io.netty.channel.ManualIoEventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -19,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -38,6 +41,7 @@ public final class SystemEventLoop implements EventLoop {
     private final ManualIoEventLoop io;
     private final Executor blockingExecutor;
     private final Executor backgroundExecutor;
+    private final ComputeThreads computeThreads;
     private final Consumer<Throwable> onFatalError;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> localTasks = new ArrayDeque<>();
@@ -46,11 +50,16 @@ public final class SystemEventLoop implements EventLoop {
     private final Queue<Runnable> socketFlushes = new ArrayDeque<>();
 
     public SystemEventLoop(
-            String name, Executor blockingExecutor, Executor backgroundExecutor, Consumer<Throwable> onFatalError) {
+            String name,
+            Executor blockingExecutor,
+            Executor backgroundExecutor,
+            ComputeThreads computeThreads,
+            Consumer<Throwable> onFatalError) {
         this.thread = new Thread(this::run, name);
         this.io = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
         this.blockingExecutor = blockingExecutor;
         this.backgroundExecutor = backgroundExecutor;
+        this.computeThreads = computeThreads;
         this.onFatalError = onFatalError;
     }
 
@@ -128,6 +137,21 @@ public final class SystemEventLoop implements EventLoop {
     @Override
     public <T> void runInBackground(Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
         runOnExecutor(backgroundExecutor, work, onSuccess, onFailure);
+    }
+
+    @Override
+    public <T> void runOnComputeThread(Function<ComputeThread, T> work, Consumer<T> onResult) {
+        computeThreads.startTask(
+                this,
+                computeThread -> runGuarded(() -> {
+                    T result = work.apply(computeThread);
+                    execute(() -> onResult.accept(result));
+                }));
+    }
+
+    @Override
+    public MemoryPool computationMemory() {
+        return computeThreads.memory();
     }
 
     private <T> void runOnExecutor(
