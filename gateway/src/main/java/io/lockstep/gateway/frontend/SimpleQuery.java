@@ -70,6 +70,9 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
     private @Nullable Portal tryBindShape(ParsedStatement parsed, SqlText.Shape shape) {
         try {
             PreparedStatement statement = registry.prepare(parsed);
+            if (!statement.treatsParametersAsLiterals()) {
+                return null;
+            }
             Object[] parameters = new Object[shape.literals().size()];
             for (int i = 0; i < parameters.length; i++) {
                 parameters[i] = TextFormat.parse(

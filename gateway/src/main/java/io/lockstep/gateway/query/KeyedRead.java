@@ -73,11 +73,7 @@ final class KeyedRead {
                         root,
                         expression -> expression instanceof Expression.Subquery subquery
                                         && subquery.arguments().isEmpty()
-                                ? new Expression.Subquery(
-                                        subquery.kind(),
-                                        replaceScanQueries(subquery.plan(), replacer),
-                                        List.of(),
-                                        subquery.type())
+                                ? subquery.withPlan(replaceScanQueries(subquery.plan(), replacer))
                                 : expression));
     }
 

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class CompiledStatement {
     /** The statement of an empty query string, and the only one without a tag. */
     static final BoundStatement EMPTY_STATEMENT =
-            new BoundStatement(new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null);
+            new BoundStatement(new Command.Query(Plans.SINGLE_ROW, null), "", List.of(), null, true);
 
     private final Catalog catalog;
     private final ZoneId timeZone;

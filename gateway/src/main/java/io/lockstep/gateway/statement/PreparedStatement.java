@@ -31,6 +31,11 @@ public final class PreparedStatement {
         return compiled.bound().parameterTypes();
     }
 
+    /** Returns whether this is equivalent to the statement that has a literal for each parameter. */
+    public boolean treatsParametersAsLiterals() {
+        return compiled.bound().treatsParametersAsLiterals();
+    }
+
     public boolean returnsRows() {
         return columns != null;
     }

@@ -5,12 +5,16 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.NestingLimit;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +23,7 @@ import java.util.function.Supplier;
 
 /** What all binders of one statement share. */
 final class Analysis {
-    /** BETWEEN, simple CASE, NULLIF and WITH repeat their operand, so nesting them multiplies a statement's size. */
+    /** BETWEEN, IN, simple CASE, NULLIF and WITH repeat their operand, so nesting them multiplies a statement's size. */
     private static final int MAX_NODE_COUNT = 2_000_000;
 
     private final Catalog catalog;
@@ -29,7 +33,11 @@ final class Analysis {
     private final List<SqlType> parameterTypes;
     private final NestingLimit nesting = new NestingLimit();
     private final Set<String> relationAliases = new HashSet<>();
+    private final BitSet inferredParameters = new BitSet();
+    private final Map<List<Object>, Integer> repeatableSubqueryIds = new HashMap<>();
+    private int subqueryCount;
     private int nodeCount;
+    private boolean treatsParametersAsLiterals = true;
 
     Analysis(
             Catalog catalog,
@@ -68,7 +76,30 @@ final class Analysis {
         while (parameterTypes.size() <= index) {
             parameterTypes.add(SqlType.UNKNOWN);
         }
+        if (inferredParameters.get(index)) {
+            // An untyped literal gets a type at each use, but a parameter only at the first.
+            recordDifferenceFromLiterals();
+        } else if (parameterTypes.get(index).isUnknown()) {
+            inferredParameters.set(index);
+        }
         return new Expression.Parameter(index, parameterTypes.get(index));
+    }
+
+    /** Records that the statement might mean something else with literals instead of its parameters. */
+    void recordDifferenceFromLiterals() {
+        treatsParametersAsLiterals = false;
+    }
+
+    boolean treatsParametersAsLiterals() {
+        return treatsParametersAsLiterals;
+    }
+
+    /** Gives equal subqueries one id, so that GROUP BY can match them, unless each has its own volatile result. */
+    int assignSubqueryId(Expression.SubqueryKind kind, Plan plan) {
+        int newId = subqueryCount++;
+        return Expressions.callsVolatileFunction(plan)
+                ? newId
+                : repeatableSubqueryIds.computeIfAbsent(List.of(kind, plan), _ -> newId);
     }
 
     /** Returns the types of the parameters seen so far. One that nothing constrains is text. */
@@ -80,7 +111,11 @@ final class Analysis {
 
     private void setParameterType(SqlType type, int index) {
         SqlType previous = parameterTypes.set(index, type);
-        if (!previous.isUnknown() && !previous.equals(type) && !(previous.isString() && type.isString())) {
+        if (previous.isUnknown() || previous.equals(type)) {
+            return;
+        }
+        recordDifferenceFromLiterals();
+        if (!previous.isString() || !type.isString()) {
             throw new SqlException(
                             SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + (index + 1))
                     .withDetail(previous + " versus " + type);

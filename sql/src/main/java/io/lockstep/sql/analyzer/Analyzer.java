@@ -44,9 +44,7 @@ public final class Analyzer {
 
     /** Binds {@code statement}, inferring the type of each parameter that {@code declaredTypes} omits or has as unknown. */
     public BoundStatement analyze(Statement statement, List<SqlType> declaredTypes) {
-        Analysis analysis = new Analysis(catalog, systemViews, session, declaredTypes);
-        BoundCommand bound = bind(statement, analysis);
-        return new BoundStatement(bound.command(), statement.tag(), analysis.getParameterTypes(), bound.columns());
+        return bindStatement(statement, new Analysis(catalog, systemViews, session, declaredTypes));
     }
 
     /** Loads the grammar, the functions and the system relations, which would otherwise stall the first statement's event loop. */
@@ -87,19 +85,24 @@ public final class Analyzer {
                         subscribe.options()));
             case Statement.Explain explain ->
                 new BoundCommand(
-                        new Command.Explain(bindNested(explain.statement(), analysis)),
+                        new Command.Explain(bindStatement(explain.statement(), analysis)),
                         List.of(ResultColumn.of("QUERY PLAN", SqlType.TEXT)));
             case Statement.DeclareCursor declare ->
                 BoundCommand.withoutRows(new Command.DeclareCursor(
-                        declare.name(), declare.isHoldable(), bindNested(declare.query(), analysis)));
+                        declare.name(), declare.isHoldable(), bindStatement(declare.query(), analysis)));
             case Statement.Execute execute ->
                 BoundCommand.withoutRows(new Command.Execute(execute.name(), bindArguments(execute, analysis)));
         };
     }
 
-    private static BoundStatement bindNested(Statement statement, Analysis analysis) {
+    private static BoundStatement bindStatement(Statement statement, Analysis analysis) {
         BoundCommand bound = bind(statement, analysis);
-        return new BoundStatement(bound.command(), statement.tag(), analysis.getParameterTypes(), bound.columns());
+        return new BoundStatement(
+                bound.command(),
+                statement.tag(),
+                analysis.getParameterTypes(),
+                bound.columns(),
+                analysis.treatsParametersAsLiterals());
     }
 
     private static List<Expression> bindArguments(Statement.Execute execute, Analysis analysis) {

@@ -96,8 +96,8 @@ final class SelectBinder {
 
     private int getOutputIndex(Term term, String clause) {
         int index = findSelectedIndex(term, clause);
-        Expression value = KeyTypes.toSortValue(
-                analysis.getFactory(), index >= 0 ? outputs.get(index) : terms.bindStandalone(term), clause);
+        Expression value =
+                KeyTypes.toSortValue(analysis.getFactory(), index >= 0 ? outputs.get(index) : bindKey(term), clause);
         if (index >= 0 && Expressions.isVolatile(value)) {
             return index; // An equal expression elsewhere in the select list has another value.
         }
@@ -105,6 +105,15 @@ final class SelectBinder {
             outputs.add(value);
         }
         return outputs.indexOf(value);
+    }
+
+    /** A volatile key has the value of an equal select item, and equal literals would be distinct parameters. */
+    private Expression bindKey(Term term) {
+        Expression key = terms.bindStandalone(term);
+        if (Expressions.isVolatile(key)) {
+            analysis.recordDifferenceFromLiterals();
+        }
+        return key;
     }
 
     /** Returns the index of the select item that {@code term} names by position or output name, or -1. */
@@ -150,7 +159,7 @@ final class SelectBinder {
         int index = term instanceof Term.ColumnName name && scope.findLocalColumn(name) != null
                 ? -1
                 : findSelectedIndex(term, "GROUP BY");
-        Expression key = index < 0 ? terms.bindStandalone(term) : outputs.get(index);
+        Expression key = index < 0 ? bindKey(term) : outputs.get(index);
         if (derivedColumns.isDerived(key)) {
             throw new SqlException(
                     SqlState.GROUPING_ERROR,

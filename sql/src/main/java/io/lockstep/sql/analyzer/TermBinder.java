@@ -1,7 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -12,6 +10,7 @@ import io.lockstep.sql.function.CastContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +84,7 @@ final class TermBinder {
                 yield result;
             }
             case Term.InList(Term.RowValue row, List<Term> candidates) -> bindRowInList(row, candidates);
-            case Term.InList in -> factory.createIn(bind(in.operand()), bindAll(in.candidates()));
+            case Term.InList in -> bindInList(in);
             case Term.Quantified quantified ->
                 factory.createArrayComparison(
                         quantified.symbol(),
@@ -115,18 +114,29 @@ final class TermBinder {
     }
 
     private Expression bindCase(Term.Case node) {
-        Expression operand = node.operand() == null ? null : bind(node.operand());
+        Expression operand = node.operand() == null ? null : bindStandalone(node.operand());
+        List<Expression> conditions = new ArrayList<>(bindAll(node.conditions()));
         boolean repeatsOperand = operand != null && !Expressions.isVolatile(operand);
-        List<Expression> conditions = bindAll(
-                repeatsOperand
-                        ? Lists.transform(
-                                node.conditions(), value -> new Term.Infix("=", requireNonNull(node.operand()), value))
-                        : node.conditions());
+        if (operand != null && repeatsOperand) {
+            conditions.replaceAll(candidate -> {
+                analysis.addRepetition(operand);
+                return factory.createOperator("=", operand, candidate);
+            });
+        }
         List<Expression> results = bindAll(node.results());
         Expression otherwise = node.otherwise() == null ? null : bind(node.otherwise());
         return operand == null || repeatsOperand
                 ? factory.createCase(conditions, results, otherwise)
                 : factory.createSimpleCase(operand, conditions, results, otherwise);
+    }
+
+    private Expression bindInList(Term.InList in) {
+        Expression operand = bind(in.operand());
+        Expression result = factory.createIn(operand, bindAll(in.candidates()));
+        if (result instanceof Expression.Or alternatives) {
+            alternatives.operands().forEach(_ -> analysis.addRepetition(operand));
+        }
+        return result;
     }
 
     /** Adds the implied IN list of the first field, which an access path can use. */
@@ -136,12 +146,21 @@ final class TermBinder {
         if (equalities.size() == 1) {
             return equalities.getFirst();
         }
-        Expression leadingMatch = bind(new Term.InList(
-                row.fields().getFirst(),
-                Lists.transform(
-                        candidates,
-                        candidate -> ((Term.RowValue) candidate).fields().getFirst())));
-        return new Expression.And(List.of(leadingMatch, new Expression.Or(equalities)));
+        List<Expression.Comparison> leadingPairs = equalities.stream()
+                .map(equality -> (Expression.Comparison)
+                        Expressions.splitConjuncts(equality).getFirst())
+                .toList();
+        Expression field = leadingPairs.getFirst().left();
+        Expression anyMatch = new Expression.Or(equalities);
+        if (leadingPairs.stream()
+                .anyMatch(pair -> !pair.left().equals(field)
+                        || Expressions.isVolatile(pair)
+                        || !Expressions.getReferencedColumns(pair.right()).isEmpty())) {
+            return anyMatch;
+        }
+        Expression leadingMatch = factory.createIn(field, Lists.transform(leadingPairs, Expression.Comparison::right));
+        analysis.addRepetition(leadingMatch);
+        return new Expression.And(List.of(leadingMatch, anyMatch));
     }
 
     private Expression bindSubquery(Term.Subquery subquery) {
@@ -149,9 +168,10 @@ final class TermBinder {
         Plan plan = new QueryBinder(analysis, new Scope(List.of(), correlation, scope.commonTables()))
                 .bind(subquery.query())
                 .plan();
+        int id = analysis.assignSubqueryId(subquery.kind(), plan);
         if (subquery.kind() == Expression.SubqueryKind.EXISTS) {
             return new Expression.Subquery(
-                    subquery.kind(), new Plan.Project(plan, List.of()), correlation.arguments, SqlType.BOOLEAN);
+                    id, subquery.kind(), new Plan.Project(plan, List.of()), correlation.arguments, SqlType.BOOLEAN);
         }
         if (plan.types().size() != 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
@@ -161,6 +181,7 @@ final class TermBinder {
         if (isArray && type.isArray()) {
             throw SqlException.unsupported("a multidimensional array");
         }
-        return new Expression.Subquery(subquery.kind(), plan, correlation.arguments, isArray ? type.arrayType() : type);
+        return new Expression.Subquery(
+                id, subquery.kind(), plan, correlation.arguments, isArray ? type.arrayType() : type);
     }
 }

@@ -16,8 +16,10 @@ import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ final class OperatorFactory {
     private final ScanProvider scans;
     private final ExpressionCompiler compiler = new ExpressionCompiler(this::compileSubquery);
     private final List<Runnable> closeActions = new ArrayList<>();
+    private final Map<Integer, Evaluator> uncorrelatedSubqueries = new HashMap<>();
 
     OperatorFactory(ExecutionTask task, ScanProvider scans) {
         this.task = task;
@@ -44,6 +47,7 @@ final class OperatorFactory {
     void close() {
         closeActions.forEach(Runnable::run);
         closeActions.clear();
+        uncorrelatedSubqueries.clear();
     }
 
     /** Creates an operator from which at most {@code rowLimit} rows are read. */
@@ -216,6 +220,12 @@ final class OperatorFactory {
         checkArgument(
                 expression instanceof Expression.Subquery, "outer reference outside of a subquery: %s", expression);
         Expression.Subquery subquery = (Expression.Subquery) expression;
+        return subquery.arguments().isEmpty()
+                ? uncorrelatedSubqueries.computeIfAbsent(subquery.id(), _ -> createSubqueryEvaluator(subquery))
+                : createSubqueryEvaluator(subquery);
+    }
+
+    private Evaluator createSubqueryEvaluator(Expression.Subquery subquery) {
         SubqueryEvaluator evaluator = new SubqueryEvaluator(
                 task, subquery, compiler.createEvaluators(subquery.arguments()), new OperatorFactory(task, scans));
         closeActions.add(evaluator::close);

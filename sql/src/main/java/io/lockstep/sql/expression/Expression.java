@@ -124,8 +124,15 @@ public sealed interface Expression {
     /**
      * A subquery as a closure: {@code arguments} are evaluated on the input row, and {@code plan} reads them as
      * {@link OuterReference}s. So rewriting the columns of an expression never has to enter a plan.
+     *
+     * @param id equal in all copies that planning makes within a statement. Copies without arguments share one result
      */
-    record Subquery(SubqueryKind kind, Plan plan, List<Expression> arguments, SqlType type) implements Expression {}
+    record Subquery(int id, SubqueryKind kind, Plan plan, List<Expression> arguments, SqlType type)
+            implements Expression {
+        public Subquery withPlan(Plan equivalentPlan) {
+            return new Subquery(id, kind, equivalentPlan, arguments, type);
+        }
+    }
 
     /** How the rows of a subquery become one value. */
     enum SubqueryKind {

@@ -13,7 +13,9 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds typed expressions for the analyzer: it resolves overloads and inserts conversions as PostgreSQL does. */
@@ -64,20 +66,37 @@ public final class ExpressionFactory {
 
     private Expression createNullIf(Expression left, Expression right) {
         SqlType compared = getComparisonType(ComparisonOperator.EQUAL, left.type(), right.type());
-        boolean isText = compared.is(TypeKind.TEXT) || compared.is(TypeKind.VARCHAR);
-        Expression value = isText
-                ? coercer.coerceImplicitly(left, SqlType.TEXT)
-                : left.type().isPadded() ? left : coercer.coerceForComparison(left, compared);
+        Expression value = coerceNullIfResult(left, compared);
         if (Expressions.isVolatile(value)) {
             // This form evaluates the value only once.
-            Expression remainder = createCall("array_remove", List.of(createArray(List.of(value)), right));
-            return createOperator("[]", remainder, new Expression.Literal(1L, SqlType.INTEGER));
+            Expression elements = createArray(List.of(coercer.coerceImplicitly(value, compared)));
+            Expression remainder =
+                    createCall("array_remove", List.of(elements, coercer.coerceImplicitly(right, compared)));
+            return coerce(
+                    createOperator("[]", remainder, new Expression.Literal(1L, SqlType.INTEGER)),
+                    value.type(),
+                    CastContext.EXPLICIT);
         }
         return new Expression.Case(
                 List.of(createComparison(ComparisonOperator.EQUAL, value, right)),
                 List.of(new Expression.Literal(null, value.type())),
                 value,
                 value.type());
+    }
+
+    /** NULLIF has the type of its operator's left operand, and floats and timestamps have operators for mixed types. */
+    private Expression coerceNullIfResult(Expression left, SqlType compared) {
+        SqlType type = left.type();
+        if (type.isPadded() && compared.kind() == TypeKind.BPCHAR) {
+            return left;
+        }
+        if (type.is(TypeKind.REAL) || type.is(TypeKind.DATE) || type.is(TypeKind.TIMESTAMP)) {
+            return left;
+        }
+        if (compared.is(TypeKind.TEXT) || compared.is(TypeKind.VARCHAR)) {
+            return coercer.coerceImplicitly(left, SqlType.TEXT);
+        }
+        return coercer.coerceForComparison(left, type.kind() == TypeKind.BPCHAR ? compared : compared.withPadding());
     }
 
     /** Resolves an infix operator. LIKE is {@code ~~}, ILIKE {@code ~~*}, and a subscript {@code []}. */
@@ -160,16 +179,28 @@ public final class ExpressionFactory {
                 isAll);
     }
 
+    /** As in PostgreSQL, only the candidates without columns get a common type. Each other one is a separate comparison. */
     public Expression createIn(Expression left, List<Expression> candidates) {
+        Predicate<Expression> isConstant =
+                candidate -> Expressions.getReferencedColumns(candidate).isEmpty();
+        Expression constantMatch = tryCreateArraySearch(
+                left, candidates.stream().filter(isConstant).toList());
+        List<Expression> alternatives = Stream.concat(
+                        Stream.ofNullable(constantMatch),
+                        candidates.stream()
+                                .filter(candidate -> constantMatch == null || !isConstant.test(candidate))
+                                .map(candidate -> createOperator("=", left, candidate)))
+                .toList();
+        return alternatives.size() == 1 ? alternatives.getFirst() : new Expression.Or(alternatives);
+    }
+
+    private @Nullable Expression tryCreateArraySearch(Expression left, List<Expression> candidates) {
         SqlType common = left.type();
         for (Expression candidate : candidates) {
             common = common == null ? null : TypeCoercer.findCommonType(common, candidate.type());
         }
-        if (candidates.size() == 1 || common == null || common.isArray()) {
-            List<Expression> equalities = candidates.stream()
-                    .map(candidate -> createOperator("=", left, candidate))
-                    .toList();
-            return equalities.size() == 1 ? equalities.getFirst() : new Expression.Or(equalities);
+        if (candidates.size() < 2 || common == null || common.isArray()) {
+            return null;
         }
         SqlType type = common.isUnknown() ? SqlType.TEXT : common;
         List<Expression> elements = candidates.stream()

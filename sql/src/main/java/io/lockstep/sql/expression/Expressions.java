@@ -3,6 +3,8 @@ package io.lockstep.sql.expression;
 import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.function.Volatility;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,7 +15,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Inspects and rewrites expression trees. No method enters the plan of a subquery. */
+/** Inspects and rewrites expression trees. The plan of a subquery is not among its children. */
 public final class Expressions {
     public static final Expression TRUE = new Expression.Literal(true, SqlType.BOOLEAN);
     public static final Expression FALSE = new Expression.Literal(false, SqlType.BOOLEAN);
@@ -57,7 +59,8 @@ public final class Expressions {
             case Expression.ArrayConstructor node ->
                 new Expression.ArrayConstructor(mapAll(node.elements(), mapper), node.type());
             case Expression.Subquery node ->
-                new Expression.Subquery(node.kind(), node.plan(), mapAll(node.arguments(), mapper), node.type());
+                new Expression.Subquery(
+                        node.id(), node.kind(), node.plan(), mapAll(node.arguments(), mapper), node.type());
         };
     }
 
@@ -148,10 +151,17 @@ public final class Expressions {
 
     /** Returns whether two evaluations within one statement may differ. */
     public static boolean isVolatile(Expression expression) {
-        return anyMatch(
-                expression,
-                node -> getVolatility(node) == Volatility.VOLATILE
-                        || getVolatility(node) == Volatility.SESSION_VOLATILE);
+        return anyMatch(expression, Expressions::isVolatileNode);
+    }
+
+    /** Returns whether {@code plan} or one of its subqueries calls a volatile function. */
+    public static boolean callsVolatileFunction(Plan plan) {
+        return Plans.containsExpression(plan, node -> node instanceof Expression.Call && isVolatileNode(node));
+    }
+
+    private static boolean isVolatileNode(Expression node) {
+        Volatility volatility = getVolatility(node);
+        return volatility == Volatility.VOLATILE || volatility == Volatility.SESSION_VOLATILE;
     }
 
     /** Returns whether evaluation calls {@link EvaluationContext#callSessionFunction}, which only a gateway offers. */
@@ -167,7 +177,10 @@ public final class Expressions {
             case Expression.Call call ->
                 FunctionRegistry.getBySignature(call.function()).volatility();
             case Expression.Cast cast -> CastRules.getVolatility(cast.operand().type(), cast.type());
-            case Expression.Subquery _ -> Volatility.STABLE;
+            case Expression.Subquery subquery ->
+                !subquery.arguments().isEmpty() && callsVolatileFunction(subquery.plan())
+                        ? Volatility.VOLATILE
+                        : Volatility.STABLE;
             default -> Volatility.IMMUTABLE;
         };
     }

@@ -2,6 +2,7 @@ package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.Identifiers;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
@@ -16,8 +17,9 @@ public final class SqlText {
     private static final ImmutableSet<String> VALUE_PREDECESSORS =
             Identifiers.splitWords("( , [ limit offset between and like ilike then else first next");
 
-    /** A minus sign gives these literals a narrower type. */
-    private static final ImmutableSet<String> NEGATED_MINIMUMS = ImmutableSet.of("2147483648", "9223372036854775808");
+    /** A minus sign gives these literals a narrower type, even across parentheses. */
+    private static final ImmutableSet<Expression> NEGATED_MINIMUMS = ImmutableSet.of(
+            ExpressionFactory.createNumber("2147483648"), ExpressionFactory.createNumber("9223372036854775808"));
 
     private SqlText() {}
 
@@ -52,7 +54,7 @@ public final class SqlText {
 
     /**
      * Returns the shape of a query or DML statement, or null if it has parameters or no replaceable literal. A shape
-     * that binds is equivalent to its statement. One that does not may still stand for a valid statement.
+     * is equivalent to its statement only if it binds, and the result treats its parameters as literals.
      */
     public static @Nullable Shape normalize(String statement) {
         SqlLexer lexer = new SqlLexer(statement);
@@ -70,11 +72,9 @@ public final class SqlText {
                 return null;
             }
             mayBeOrdinal |= token.is("by") || (token.is("on") && previous.is("distinct"));
-            if (isReplaceable(token, previous, mayBeOrdinal)) {
-                types.add(
-                        token.kind() == Lexeme.Kind.STRING
-                                ? SqlType.UNKNOWN
-                                : ExpressionFactory.createNumber(token.text()).type());
+            SqlType type = isReplaceable(token, previous, mayBeOrdinal) ? findParameterType(token) : null;
+            if (type != null) {
+                types.add(type);
                 literals.add(token.text());
                 sql.append(statement, copiedLength, token.start())
                         .append(" $")
@@ -90,12 +90,21 @@ public final class SqlText {
                         sql.append(statement, copiedLength, statement.length()).toString(), types, literals);
     }
 
+    /** Returns null if the type of {@code literal} depends on its sign. */
+    private static @Nullable SqlType findParameterType(Lexeme literal) {
+        if (literal.kind() == Lexeme.Kind.STRING) {
+            return SqlType.UNKNOWN;
+        }
+        Expression number = ExpressionFactory.createNumber(literal.text());
+        return !number.type().equals(SqlType.INTEGER) && NEGATED_MINIMUMS.contains(number) ? null : number.type();
+    }
+
     private static boolean isReplaceable(Lexeme token, Lexeme previous, boolean mayBeOrdinal) {
         if (token.kind() != Lexeme.Kind.STRING && token.kind() != Lexeme.Kind.NUMBER) {
             return false;
         }
         if (previous.is("-")) {
-            return !mayBeOrdinal && !NEGATED_MINIMUMS.contains(token.text());
+            return !mayBeOrdinal;
         }
         if (mayBeOrdinal && previous.kind() == Lexeme.Kind.PUNCTUATION) {
             return false;

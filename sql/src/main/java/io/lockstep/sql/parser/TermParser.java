@@ -8,6 +8,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
+import java.math.BigDecimal;
 import java.util.List;
 
 /** Parses the operators of a scalar expression by precedence climbing. */
@@ -78,13 +79,20 @@ final class TermParser {
         Precedence precedence = peekPrecedence();
         tokens.require(precedence == Precedence.ADDITIVE || precedence == Precedence.OTHER);
         String symbol = tokens.readToken().text();
-        if (symbol.equals("-")
-                && tokens.peek().kind() == Lexeme.Kind.NUMBER
-                && !tokens.peek(1).is("::")) {
-            return new Term.Constant(
-                    ExpressionFactory.createNumber("-" + tokens.readToken().text()));
+        Term operand = parseAbove(precedence == Precedence.ADDITIVE ? Precedence.SIGN : precedence);
+        if (symbol.equals("-") && operand instanceof Term.Constant(Expression.Literal(Number number, SqlType _))) {
+            return new Term.Constant(negateNumber(number));
         }
-        return new Term.Prefix(symbol, parseAbove(precedence == Precedence.ADDITIVE ? Precedence.SIGN : precedence));
+        return new Term.Prefix(symbol, operand);
+    }
+
+    /** The sign is part of a literal, so it can change the literal's type. */
+    private static Expression negateNumber(Number number) {
+        BigDecimal negated = new BigDecimal(number.toString()).negate();
+        String text = negated.toString();
+        return number instanceof Long || text.equals(Long.toString(Long.MIN_VALUE))
+                ? ExpressionFactory.createNumber(text)
+                : new Expression.Literal(negated, SqlType.NUMERIC);
     }
 
     private Precedence peekPrecedence() {

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag the command tag without row counts, such as {@code INSERT} or {@code CREATE TABLE}
  * @param columns the result columns; null if the statement returns no rows or the session decides (SHOW, FETCH, EXECUTE)
+ * @param treatsParametersAsLiterals whether it is equivalent to the statement that has a literal for each parameter
  */
 public record BoundStatement(
         Command command,
         String tag,
         List<SqlType> parameterTypes,
-        @Nullable List<ResultColumn> columns) {}
+        @Nullable List<ResultColumn> columns,
+        boolean treatsParametersAsLiterals) {}

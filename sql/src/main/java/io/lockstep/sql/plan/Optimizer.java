@@ -19,8 +19,7 @@ public final class Optimizer {
         return Expressions.rewrite(
                 expression,
                 node -> node instanceof Expression.Subquery subquery
-                        ? new Expression.Subquery(
-                                subquery.kind(), optimize(subquery.plan()), subquery.arguments(), subquery.type())
+                        ? subquery.withPlan(optimize(subquery.plan()))
                         : node);
     }
 

@@ -10,6 +10,7 @@ import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -112,6 +113,13 @@ public final class Plans {
         visitor.accept(plan);
         getSubqueries(plan).forEach(subquery -> forEachNode(subquery, visitor));
         getInputs(plan).forEach(child -> forEachNode(child, visitor));
+    }
+
+    /** Returns whether an expression node in {@code root} or its subqueries satisfies {@code predicate}. */
+    public static boolean containsExpression(Plan root, Predicate<Expression> predicate) {
+        List<Expression> expressions = new ArrayList<>();
+        forEachNode(root, node -> expressions.addAll(getExpressions(node)));
+        return expressions.stream().anyMatch(expression -> Expressions.anyMatch(expression, predicate));
     }
 
     /** Returns the number of nodes in {@code expression}, or a number above {@code limit} as soon as it has more. */

@@ -134,7 +134,7 @@ class QueryExecutionTest {
                         ComparisonOperator.EQUAL, KEY, new Expression.OuterReference(0, SqlType.INTEGER)));
         Plan plan = new Plan.Filter(
                 createScan(outer),
-                new Expression.Subquery(Expression.SubqueryKind.EXISTS, matching, List.of(KEY), SqlType.BOOLEAN));
+                new Expression.Subquery(0, Expression.SubqueryKind.EXISTS, matching, List.of(KEY), SqlType.BOOLEAN));
 
         assertThat(executePlan(plan, SMALL_MEMORY_BYTES))
                 .isNotEmpty()

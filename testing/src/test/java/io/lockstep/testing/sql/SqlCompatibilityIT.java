@@ -41,6 +41,8 @@ final class SqlCompatibilityIT {
         "writes, extended",
         "key-ranges, simple",
         "key-ranges, extended",
+        "repeated-operands, simple",
+        "repeated-operands, extended",
         "schema-changes, extended",
         "edge-cases, simple"
     })
