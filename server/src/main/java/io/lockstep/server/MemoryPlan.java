@@ -46,7 +46,18 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         }
 
         public long heapBytes() {
-            return totalBytes - (roles.contains(Role.VIEW) ? getBudget(Role.VIEW) : 0);
+            return totalBytes - (roles.contains(Role.VIEW) ? viewCacheBytes() : 0);
+        }
+
+        /** Returns the part of the view role's budget for frames, checkpoints and wide reads, which are on the heap. */
+        public long viewHeapBytes() {
+            long budgetBytes = getBudget(Role.VIEW);
+            return Math.min(Math.clamp(budgetBytes / 8, 64L << 20, 1L << 30), budgetBytes / 4);
+        }
+
+        /** Returns the rest of that budget, which is native memory. */
+        public long viewCacheBytes() {
+            return getBudget(Role.VIEW) - viewHeapBytes();
         }
 
         /** Returns the part of the heap for the shared log's cache and index. */

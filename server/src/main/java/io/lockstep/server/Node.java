@@ -126,8 +126,13 @@ public final class Node {
         if (!config.hasRole(Role.VIEW)) {
             return LocalViews.NONE;
         }
-        ViewHost views =
-                new ViewHost(runtime, cluster, reporter, stores, config.memory().getBudget(Role.VIEW), config.tuning());
+        ViewHost views = new ViewHost(
+                runtime,
+                cluster,
+                reporter,
+                config.memory().viewCacheBytes(),
+                config.memory().viewHeapBytes(),
+                config.tuning());
         reporter.addCaughtUpCondition(views::isCaughtUp);
         return views;
     }

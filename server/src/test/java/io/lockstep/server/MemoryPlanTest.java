@@ -17,7 +17,7 @@ class MemoryPlanTest {
         for (Set<Role> roles : Sets.powerSet(EnumSet.allOf(Role.class))) {
             var plan = new MemoryPlan(PROCESS_BYTES, List.copyOf(roles));
             MemoryPlan.Shares shares = plan.shares();
-            long viewBytes = roles.contains(Role.VIEW) ? shares.getBudget(Role.VIEW) : 0;
+            long viewBytes = roles.contains(Role.VIEW) ? shares.viewCacheBytes() : 0;
             long retainedHeapBytes = roles.stream().mapToLong(shares::getBudget).sum()
                     - viewBytes
                     + shares.replicationBytes()

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * tag 3, 4       double (8 bytes), uuid (16 bytes)
  * tag 5..8       decimal, bytes, array, text: varint length, payload
  * tag 9..16      integer of 1..8 big-endian bytes in two's complement
+ * tag 31         never written; see {@link #RESERVED_TAG}
  * tag 32..127    text of 0..95 bytes
  * tag 128..255   integer 0..127
  * </pre>
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Every {@code offset} parameter is the offset of a field's tag. Only the methods that return objects allocate.
  */
 public final class RowCodec {
+    /** No row starts with this byte, so a container can use it to mark something else. */
+    public static final byte RESERVED_TAG = 31;
+
     private static final int NULL = 0;
     private static final int FALSE = 1;
     private static final int TRUE = 2;

@@ -1,5 +1,6 @@
 package io.lockstep.view;
 
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.read.ReadableReplicas;
 import io.lockstep.view.replica.MemoryBudget;
 import io.lockstep.view.table.IndexTables;
@@ -8,20 +9,23 @@ import io.lockstep.view.table.PartitionKey;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the view writer shares with other threads. */
 final class PublishedReplicas implements ReadableReplicas {
-    private static final int MAX_OFFERED_READS = 1024;
+    private static final int BLOCK_OVERHEAD_BYTES = 128;
+
+    private final MemoryPool offeredMemory;
 
     private final BiConsumer<IndexTables, Exception> onCorruption;
-    private final Queue<Collection<LoadedBlock>> offeredBlocks = new ArrayBlockingQueue<>(MAX_OFFERED_READS);
+    private final Queue<Collection<LoadedBlock>> offeredBlocks = new ConcurrentLinkedQueue<>();
     private volatile Map<PartitionKey, IndexTables> tablesByKey = Map.of();
     private volatile long commonCut;
 
-    PublishedReplicas(BiConsumer<IndexTables, Exception> onCorruption) {
+    PublishedReplicas(MemoryPool offeredMemory, BiConsumer<IndexTables, Exception> onCorruption) {
+        this.offeredMemory = offeredMemory;
         this.onCorruption = onCorruption;
     }
 
@@ -37,7 +41,9 @@ final class PublishedReplicas implements ReadableReplicas {
 
     @Override
     public void offerBlocks(Collection<LoadedBlock> blocks) {
-        offeredBlocks.offer(blocks);
+        if (offeredMemory.tryReserve(getHeapBytes(blocks))) {
+            offeredBlocks.add(blocks);
+        }
     }
 
     @Override
@@ -61,6 +67,15 @@ final class PublishedReplicas implements ReadableReplicas {
                         .filter(block -> !block.source().table().isWriterOffLoop())
                         .forEach(LoadedBlock::install);
             }
+            offeredMemory.release(getHeapBytes(blocks));
         }
+    }
+
+    private static long getHeapBytes(Collection<LoadedBlock> blocks) {
+        long byteCount = 0;
+        for (LoadedBlock block : blocks) {
+            byteCount += BLOCK_OVERHEAD_BYTES + block.bytes().length;
+        }
+        return byteCount;
     }
 }

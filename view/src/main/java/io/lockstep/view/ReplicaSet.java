@@ -3,7 +3,6 @@ package io.lockstep.view;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
-import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.replica.ReplicaContext;
 import io.lockstep.view.replica.ReplicaWriter;
@@ -27,13 +26,11 @@ final class ReplicaSet {
     private boolean isSuspended = true;
 
     /** Starts by deleting the stored state of the replicas that are no longer placed on this node. */
-    ReplicaSet(EventLoop loop, ReplicaContext context, StateStoreFactory stores) {
+    ReplicaSet(EventLoop loop, ReplicaContext context) {
         this.context = context;
         Set<PartitionKey> placedKeys = listPlacedPartitions().keySet();
         loop.runBlocking(
-                () -> deleteUnplacedState(context.runtime().disk(), stores, placedKeys),
-                _ -> startReplicas(),
-                failure -> {
+                () -> deleteUnplacedState(context.runtime().disk(), placedKeys), _ -> startReplicas(), failure -> {
                     LOG.warn("Cannot delete the state of removed view replicas", failure);
                     startReplicas();
                 });
@@ -89,9 +86,8 @@ final class ReplicaSet {
         return placed;
     }
 
-    private static boolean deleteUnplacedState(Disk disk, StateStoreFactory stores, Set<PartitionKey> placedKeys)
-            throws IOException {
-        ReplicaStore.deleteObsoleteFormat(disk, stores);
+    private static boolean deleteUnplacedState(Disk disk, Set<PartitionKey> placedKeys) throws IOException {
+
         for (PartitionKey key : ReplicaStore.listPartitions(disk)) {
             if (!placedKeys.contains(key)) {
                 new ReplicaStore(disk, key).delete();

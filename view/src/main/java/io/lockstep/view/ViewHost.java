@@ -10,7 +10,7 @@ import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
-import io.lockstep.storage.StateStoreFactory;
+import io.lockstep.view.memory.ViewHeap;
 import io.lockstep.view.read.ReadService;
 import io.lockstep.view.replica.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -20,21 +20,23 @@ public final class ViewHost implements LocalViews {
     private final ReadService readService;
     private volatile @Nullable ViewWriter writer;
 
-    /** Starts the replicas that are placed on this node. */
+    /** Starts the replicas that are placed on this node, with {@code cacheBytes} of native memory for their blocks. */
     public ViewHost(
             NodeRuntime runtime,
             ClusterView cluster,
             StatusReporter reporter,
-            StateStoreFactory stores,
-            long memoryBudgetBytes,
+            long cacheBytes,
+            long heapBytes,
             TuningConfig tuning) {
         EventLoop loop = runtime.loop(Service.VIEW.lane());
-        var memory = new MemoryBudget(memoryBudgetBytes);
+        var memory = new MemoryBudget(cacheBytes, heapBytes);
+        var heap = new ViewHeap(heapBytes, runtime.metrics());
         var published = new PublishedReplicas(
+                heap.offeredBlocks,
                 (tables, cause) -> loop.execute(() -> requireNonNull(writer).onCorruption(tables, cause)));
-        readService = new ReadService(runtime, cluster, published, memory.getReclaimer(), tuning);
+        readService = new ReadService(runtime, cluster, published, memory.getReclaimer(), heap, tuning);
         loop.execute(() -> {
-            var started = new ViewWriter(runtime, cluster, stores, memory, published, readService::onCutPublished);
+            var started = new ViewWriter(runtime, cluster, memory, heap, published, readService::onCutPublished);
             reporter.addProgressSource(started::listProgress);
             writer = started;
         });

@@ -15,9 +15,9 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
-import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.ViewHeap;
 import io.lockstep.view.replica.CutHistory;
 import io.lockstep.view.replica.MemoryBudget;
 import io.lockstep.view.replica.ReplicaContext;
@@ -60,8 +60,8 @@ final class ViewWriter {
     ViewWriter(
             NodeRuntime runtime,
             ClusterView cluster,
-            StateStoreFactory stores,
             MemoryBudget memory,
+            ViewHeap heap,
             PublishedReplicas published,
             Runnable onCutPublished) {
 
@@ -76,9 +76,7 @@ final class ViewWriter {
         checkpointServer =
                 new CheckpointServer(loop, fetch -> findTransferSource(fetch).flatMap(ViewReplica::prepareTransfer));
         replicaSet = new ReplicaSet(
-                loop,
-                new ReplicaContext(runtime, cluster, rpc, subscriber, memory, history, this::requestStep),
-                stores);
+                loop, new ReplicaContext(runtime, cluster, rpc, subscriber, memory, heap, history, this::requestStep));
         cluster.addMetadataListener(loop, replicaSet::reconcile);
         Arena arena = memory.getReclaimer().getArena();
         runtime.metrics().gauge("lockstep.view.memory.used.bytes", arena, Arena::getAllocatedBytes);
@@ -124,6 +122,7 @@ final class ViewWriter {
     private void onTick() {
         history.onTick(cluster.latestCut().number(), loop.nowNanos());
         writers.forEach(ReplicaWriter::onTick);
+        memory.checkUnevictableBytes(writers);
         requestStep();
         publishStatus();
         prepareSpareSlab();
@@ -178,7 +177,7 @@ final class ViewWriter {
             replicaSet.reconcile();
         }
         isPassRequested |= wasStalled && acceptsFrames;
-        if (hasMore || isPassRequested) {
+        if (hasMore || isPassRequested || memory.isEvictionUnfinished()) {
             scheduleStep();
         }
     }

@@ -49,6 +49,7 @@ final class SimulatedViews {
     static final int GATEWAY_NODE_ID = 2;
     static final int PROJECTOR_NODE_ID = 3;
     static final Duration TIMEOUT = Duration.ofSeconds(60);
+    static final long HEAP_BYTES = 8 << 20;
     static final String RETIRED = "retired";
 
     /** The cut of a result, or the SQLSTATE of a failure. */
@@ -64,15 +65,19 @@ final class SimulatedViews {
     private final Map<Integer, Supplier<List<ReplicaProgress>>> progressSources = new HashMap<>();
 
     SimulatedViews(long seed, long memoryBytes) {
+        this(seed, memoryBytes, false);
+    }
+
+    SimulatedViews(long seed, long memoryBytes, boolean hasWideRows) {
         this.memoryBytes = memoryBytes;
         simulation = new Simulation(seed);
-        model = new ViewModel(seed);
+        model = new ViewModel(seed, hasWideRows);
         cluster = new MutableClusterView(createMetadata(), createCut(0));
         projector = new FakeProjector(simulation.node(PROJECTOR_NODE_ID).start());
         clients.put(
                 GATEWAY_NODE_ID,
                 new RoutingViewClient(simulation.node(GATEWAY_NODE_ID).start(), 0, cluster, LocalViews.NONE));
-        writeCut(3000);
+        writeCut(hasWideRows ? 300 : 3000);
         VIEW_NODE_IDS.forEach(this::startViewNode);
         VIEW_NODE_IDS.forEach(this::awaitLatestCut);
     }
@@ -80,13 +85,8 @@ final class SimulatedViews {
     void startViewNode(int nodeId) {
         NodeRuntime runtime = simulation.node(nodeId).start();
         progressSources.put(nodeId, List::of);
-        var host = new ViewHost(
-                runtime,
-                cluster,
-                createReporter(nodeId),
-                simulation.node(nodeId).stateStores(),
-                memoryBytes,
-                TuningConfig.DEFAULT);
+        var host =
+                new ViewHost(runtime, cluster, createReporter(nodeId), memoryBytes, HEAP_BYTES, TuningConfig.DEFAULT);
         hosts.put(nodeId, host);
         clients.put(nodeId, new RoutingViewClient(runtime, 0, cluster, host));
     }

@@ -2,6 +2,7 @@ package io.lockstep.view;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.hash.Hashing;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.Frame;
@@ -47,10 +48,13 @@ public final class ViewModel {
     public static final ReadShape SHAPE = new ReadShape(
             DATAFLOW_ID, IntStream.range(0, QUERY.types().size()).boxed().toList(), new RowEncoding.StoredRows());
     private static final int VALUE_COUNT = 60;
+    private static final int FIRST_WIDE_VALUE = 50;
+    private static final int MAX_INLINE_ROW_BYTES = 8 << 10;
 
     private record Row(ByteKey indexKey, byte[] encoded, int weight) {}
 
     private final Random random;
+    private final boolean hasWideRows;
     private final Evaluator[] outputs = ExpressionCompiler.compileAll(LAYOUT.outputs());
     private final List<Object[]> spineRows = new ArrayList<>();
     private final TreeMap<ByteKey, Row> spine = new TreeMap<>();
@@ -58,6 +62,12 @@ public final class ViewModel {
     private final List<List<Row>> rowsByCut = new ArrayList<>();
 
     public ViewModel(long seed) {
+        this(seed, false);
+    }
+
+    /** With {@code hasWideRows}, one text in 17 fills one or two overflow blocks. */
+    public ViewModel(long seed, boolean hasWideRows) {
+        this.hasWideRows = hasWideRows;
         random = new Random(seed);
         checkState(LAYOUT.lookups().size() == 3, "expected 3 lookups in %s", LAYOUT);
         LAYOUT.lookups().forEach(_ -> lookups.add(new HashMap<>()));
@@ -191,7 +201,12 @@ public final class ViewModel {
                         KeyCodec.writeValue(key, values[sortKey.column()], sortKey.descending(), sortKey.nullsFirst()));
         Row row = new Row(new ByteKey(key.toByteArray()), RowCodec.encode(values), weight);
         ChangeFormat.writeChange(payload, ChangeFormat.SPINE_CHANNEL, key.toByteArray(), row.encoded(), weight);
-        key.writeBytes(row.encoded());
+        if (row.encoded().length > MAX_INLINE_ROW_BYTES) {
+            key.writeByte(RowCodec.RESERVED_TAG);
+            key.writeBytes(Hashing.sha256().hashBytes(row.encoded()).asBytes());
+        } else {
+            key.writeBytes(row.encoded());
+        }
         spine.merge(
                 new ByteKey(key.toByteArray()),
                 row,
@@ -239,13 +254,19 @@ public final class ViewModel {
         for (int i = 0; i < row.length; i++) {
             long number = drawSkewed(random);
             if (random.nextInt(30) > 0) {
-                // The rarest text is larger than a chunk.
-                row[i] = types.get(i).isInteger()
-                        ? number
-                        : (Object) "x".repeat(number == VALUE_COUNT - 1 ? 3000 : (int) number * 3);
+
+                row[i] = types.get(i).isInteger() ? number : (Object) "x".repeat(getTextLength((int) number));
             }
         }
         return row;
+    }
+
+    private int getTextLength(int number) {
+        if (hasWideRows && number >= FIRST_WIDE_VALUE) {
+            return MAX_INLINE_ROW_BYTES - 5 + (number - FIRST_WIDE_VALUE) * 2046;
+        }
+        // The rarest text is larger than a chunk.
+        return number == VALUE_COUNT - 1 ? 3000 : number * 3;
     }
 
     private static long drawSkewed(RandomGenerator random) {

@@ -48,7 +48,16 @@ class ViewRecoveryTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesModelThroughCrashesAndLostDisks(long seed) {
-        var views = new SimulatedViews(seed, seed % 3 == 0 ? LARGE_MEMORY_BYTES : SMALL_MEMORY_BYTES);
+        checkModelThroughFaults(new SimulatedViews(seed, seed % 3 == 0 ? LARGE_MEMORY_BYTES : SMALL_MEMORY_BYTES));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void matchesModelWithWideRowsThroughCrashesAndLostDisks(long seed) {
+        checkModelThroughFaults(new SimulatedViews(seed, seed % 2 == 0 ? LARGE_MEMORY_BYTES : 512 << 10, true));
+    }
+
+    private static void checkModelThroughFaults(SimulatedViews views) {
         Simulation simulation = views.simulation;
         RandomGenerator random = simulation.random();
         simulation

@@ -120,6 +120,12 @@ final class BlockFile {
         return file.tryReadCached(getStartOffset(index), record) ? decodeRecord(id, record) : null;
     }
 
+    /** Returns the length of block {@code id}, or 0 if this file does not have it. Does not block. */
+    int getBlockLength(long id) {
+        int index = findIndex(id);
+        return index < 0 ? 0 : endOffsets[index] - getStartOffset(index) - Integer.BYTES;
+    }
+
     void retain() {
         referenceCount.incrementAndGet();
     }

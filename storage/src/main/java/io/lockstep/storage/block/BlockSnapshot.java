@@ -36,6 +36,11 @@ public final class BlockSnapshot implements Closeable {
         return content;
     }
 
+    int getBlockLength(long id) {
+        Map.Entry<Long, BlockFile> entry = filesByFirstId.floorEntry(id);
+        return entry == null ? 0 : entry.getValue().getBlockLength(id);
+    }
+
     byte @Nullable [] findBlock(long id) throws IOException {
         Map.Entry<Long, BlockFile> entry = filesByFirstId.floorEntry(id);
         return entry == null ? null : entry.getValue().readBlock(id);

@@ -84,6 +84,11 @@ public final class BlockStore {
         return committed.findCachedBlock(id);
     }
 
+    /** Returns the length of block {@code id}, or 0 if there is none. Does not block. */
+    public int getBlockLength(long id) {
+        return committed.getBlockLength(id);
+    }
+
     public synchronized BlockSnapshot openSnapshot() {
         return new BlockSnapshot(committed.listFiles(), committed.getRootIds());
     }

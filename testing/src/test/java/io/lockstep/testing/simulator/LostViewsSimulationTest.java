@@ -32,7 +32,7 @@ class LostViewsSimulationTest {
         }
         long oldDataflowId = findStoredDataflowId(0);
         for (int nodeId : cluster.nodeIds()) {
-            replaceViewsByObsoleteFormat(simulation.node(nodeId));
+            killAndDeleteViews(simulation.node(nodeId));
         }
 
         cluster.nodeIds().forEach(cluster::startNode);
@@ -44,8 +44,6 @@ class LostViewsSimulationTest {
         assertThat(response.results().getLast()).containsExactly("7,seven");
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(findStoredDataflowId(0)).isGreaterThan(oldDataflowId);
-        assertThat(simulation.node(0).stateStores().listNames()).doesNotContain("views-1");
-        assertThat(simulation.node(0).disk().list("view-logs")).isEmpty();
     }
 
     /** Fails if the files of views move to where the simulator's fault does not find them. */
@@ -81,12 +79,10 @@ class LostViewsSimulationTest {
                 .dataflowId();
     }
 
-    private static void replaceViewsByObsoleteFormat(SimulatedNode node) throws IOException {
+    private static void killAndDeleteViews(SimulatedNode node) throws IOException {
         node.kill();
         for (PartitionKey key : ReplicaStore.listPartitions(node.disk())) {
             new ReplicaStore(node.disk(), key).delete();
         }
-        node.stateStores().open("views-1").close();
-        node.disk().open("view-logs/1-0.log").close();
     }
 }

@@ -2,7 +2,10 @@ package io.lockstep.view.durability;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.memory.MemoryReservation;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -17,6 +20,8 @@ final class BackgroundWriter {
 
     private final EventLoop loop;
     private final Consumer<@Nullable Exception> onFinished;
+    private Cancellable memoryRequest = Cancellable.NONE;
+    private @Nullable MemoryReservation reservation;
     private boolean isRunning;
     private boolean isFailing;
     private boolean isClosed;
@@ -35,6 +40,26 @@ final class BackgroundWriter {
     /** Returns whether the last attempt failed. */
     boolean isFailing() {
         return isFailing;
+    }
+
+    /** Waits for the heap of the next writes, and holds it until {@link #releaseMemory}. */
+    void reserveMemory(MemoryPool pool, long byteCount, Runnable onReserved) {
+        memoryRequest = pool.reserveWhenAvailable(byteCount, loop, granted -> {
+            memoryRequest = Cancellable.NONE;
+            reservation = granted;
+            onReserved.run();
+        });
+    }
+
+    boolean hasMemory() {
+        return reservation != null;
+    }
+
+    void releaseMemory() {
+        if (reservation != null) {
+            reservation.release();
+            reservation = null;
+        }
     }
 
     <T> void startWrite(Callable<T> write, Consumer<T> onSuccess) {
@@ -64,5 +89,6 @@ final class BackgroundWriter {
     /** Starts no further attempt. */
     void close() {
         isClosed = true;
+        memoryRequest.cancel();
     }
 }

@@ -8,7 +8,9 @@ import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.storage.block.BlockSnapshot;
+import io.lockstep.view.table.BlockSource;
 import io.lockstep.view.table.IndexTables;
+import io.lockstep.view.table.InlineRowCheck;
 import io.lockstep.view.table.TableManifest;
 import java.io.IOException;
 import java.util.Arrays;
@@ -23,10 +25,13 @@ import java.util.stream.Stream;
  * @param nextDiskId the lowest id that neither a block nor this record uses
  */
 public record Checkpoint(int formatVersion, StreamPosition position, long nextDiskId, List<TableManifest> tables) {
-    /** Also covers the format of the blocks. A replica discards stored state of another version. */
-    static final int FORMAT_VERSION = 3;
+    /** Also covers the format of the blocks. A replica discards stored state of an unknown version. */
+    static final int FORMAT_VERSION = 4;
 
-    static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
+    /** Written by 0.3.0, with no overflow table, vacuum bits or pending changes. */
+    private static final int INLINE_FORMAT_VERSION = 3;
+
+    private static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
 
     public static Checkpoint createEmpty(long startCut, IndexLayout layout) {
         return new Checkpoint(
@@ -44,11 +49,38 @@ public record Checkpoint(int formatVersion, StreamPosition position, long nextDi
         }
         Checkpoint checkpoint = CODEC.decode(encoded.toByteArray());
         checkState(
-                checkpoint.formatVersion() == FORMAT_VERSION,
+                checkpoint.formatVersion() == FORMAT_VERSION || checkpoint.formatVersion() == INLINE_FORMAT_VERSION,
                 "view checkpoint has format version %s, expected %s",
                 checkpoint.formatVersion(),
                 FORMAT_VERSION);
         return Optional.of(checkpoint);
+    }
+
+    /** Returns this checkpoint in the current format. Fails if it has wide rows inline, which only a rebuild moves. Blocks. */
+    Checkpoint upgrade(BlockSource blocks) {
+        if (formatVersion == FORMAT_VERSION) {
+            return this;
+        }
+        checkState(
+                !InlineRowCheck.hasWideRow(tables, blocks),
+                "view checkpoint of format version %s has wide rows",
+                formatVersion);
+        Stream<TableManifest> upgraded = tables.stream()
+                .map(table -> new TableManifest(table.entryCount(), table.diskIds(), table.separators()));
+        return new Checkpoint(
+                FORMAT_VERSION,
+                position,
+                nextDiskId,
+                Stream.concat(upgraded, Stream.of(TableManifest.createEmpty())).toList());
+    }
+
+    ByteWriter encode() {
+        // Growing the buffer would need three times its size.
+        ByteWriter output = new ByteWriter(tables.stream()
+                .mapToInt(table -> table.separators().length + 6 * table.diskIds().length + 64)
+                .sum());
+        CODEC.write(output, this);
+        return output;
     }
 
     /** Returns the disk ids of all the blocks of the tables, and {@code rootIds}, in ascending order. */

@@ -1,6 +1,7 @@
 package io.lockstep.view.durability;
 
 import io.lockstep.protocol.stream.StreamPosition;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.block.BlockCompaction;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.storage.block.BlockWrite;
@@ -57,6 +58,11 @@ final class CheckpointWrite {
         firstRootId = diskId;
     }
 
+    /** Returns the heap for a slice, and for the copies of the disk ids and separators that make up the root record. */
+    static long estimateHeapBytes(IndexTables tables) {
+        return 2L * BlockWrite.SLICE_BYTES + tables.getUnevictableBytes() * 3 / 2;
+    }
+
     StreamPosition getPosition() {
         return position;
     }
@@ -86,8 +92,8 @@ final class CheckpointWrite {
                 position,
                 getNextDiskId(),
                 manifests.stream().map(Supplier::get).toList());
-        byte[] encoded = Checkpoint.CODEC.encode(checkpoint);
-        long endId = firstRootId + Math.ceilDiv(encoded.length, BlockWrite.SLICE_BYTES);
+        ByteWriter encoded = checkpoint.encode();
+        long endId = firstRootId + Math.ceilDiv(encoded.size(), BlockWrite.SLICE_BYTES);
         long[] rootIds = LongStream.range(firstRootId, endId).toArray();
         usedIds = checkpoint.listUsedIds(rootIds);
         return new BlockWrite(
@@ -106,8 +112,9 @@ final class CheckpointWrite {
         return arena.copyBlock(capture.dirtyHandles()[(int) (diskId - capture.firstDiskId())]);
     }
 
-    private byte[] copyRootBlock(byte[] encoded, long diskId) {
+    private byte[] copyRootBlock(ByteWriter encoded, long diskId) {
         int offset = (int) (diskId - firstRootId) * BlockWrite.SLICE_BYTES;
-        return Arrays.copyOfRange(encoded, offset, offset + Math.min(encoded.length - offset, BlockWrite.SLICE_BYTES));
+        return Arrays.copyOfRange(
+                encoded.array(), offset, offset + Math.min(encoded.size() - offset, BlockWrite.SLICE_BYTES));
     }
 }

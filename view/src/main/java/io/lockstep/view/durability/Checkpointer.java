@@ -8,6 +8,7 @@ import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.ViewHeap;
 import io.lockstep.view.table.IndexTables;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -30,6 +31,8 @@ public final class Checkpointer {
 
     private final EventLoop loop;
     private final Arena arena;
+    private final ViewHeap heap;
+    private final Runnable onMemoryReserved;
     private final BlockStore store;
     private final FrameLog log;
     private final IndexTables tables;
@@ -45,6 +48,7 @@ public final class Checkpointer {
     private boolean hasCapturedBlocks;
     private boolean isCheckpointRequested;
     private boolean isUrgent;
+    private boolean isMemoryRequested;
 
     /**
      * Continues from {@code checkpoint}.
@@ -55,6 +59,7 @@ public final class Checkpointer {
     public Checkpointer(
             EventLoop loop,
             Arena arena,
+            ViewHeap heap,
             BlockStore store,
             FrameLog log,
             IndexTables tables,
@@ -63,6 +68,8 @@ public final class Checkpointer {
             Consumer<@Nullable Exception> onWriteFinished) {
         this.loop = loop;
         this.arena = arena;
+        this.heap = heap;
+        onMemoryReserved = () -> onWriteFinished.accept(null);
         this.store = store;
         this.log = log;
         this.tables = tables;
@@ -72,7 +79,7 @@ public final class Checkpointer {
         durablePosition = checkpoint.position();
         logAppends = new BackgroundWriter(loop, onWriteFinished);
         checkpointSlices = new BackgroundWriter(loop, onWriteFinished);
-        logWriter = new LogWriter(loop, log, logAppends, bufferBytes, this::advanceDurablePosition);
+        logWriter = new LogWriter(loop, log, logAppends, heap, bufferBytes, this::advanceDurablePosition);
     }
 
     public StreamPosition getCheckpointPosition() {
@@ -114,8 +121,8 @@ public final class Checkpointer {
     }
 
     /**
-     * Starts the writes that are due. No other method uses the tables, which reflect exactly the frames before
-     * {@code position}.
+     * Starts the writes that are due. No other method uses the tables, which with their pending changes reflect
+     * exactly the frames before {@code position}.
      */
     public void writeIfDue(StreamPosition position, boolean isMemoryShort) {
         logWriter.appendIfDue();
@@ -125,8 +132,13 @@ public final class Checkpointer {
         }
         boolean isDue = isCheckpointRequested || isLogTooLong();
         isUrgent = isMemoryShort || (isDue && phase != CheckpointWrite.Phase.FINISHED);
-        if (isDue && phase == CheckpointWrite.Phase.FINISHED) {
+        if (isMemoryRequested && checkpointSlices.hasMemory()) {
+            isMemoryRequested = false;
             startCheckpoint(position);
+        } else if (isDue && !isMemoryRequested && phase == CheckpointWrite.Phase.FINISHED) {
+            isMemoryRequested = true;
+            checkpointSlices.reserveMemory(
+                    heap.checkpoints, CheckpointWrite.estimateHeapBytes(tables), onMemoryReserved);
         }
     }
 
@@ -134,6 +146,12 @@ public final class Checkpointer {
     public void close() {
         logAppends.close();
         checkpointSlices.close();
+    }
+
+    /** Call it after {@link #close}, once no thread {@link #isUsingDisk uses the disk}. */
+    public void releaseMemory() {
+        logWriter.releaseMemory();
+        checkpointSlices.releaseMemory();
     }
 
     private boolean isLogTooLong() {
@@ -172,6 +190,8 @@ public final class Checkpointer {
                     }
                     if (reached != CheckpointWrite.Phase.FINISHED) {
                         loop.schedule(isUrgent ? 0 : SLICE_PAUSE_NANOS, () -> startSlice(write, firstNeededLogNumber));
+                    } else {
+                        checkpointSlices.releaseMemory();
                     }
                 });
     }

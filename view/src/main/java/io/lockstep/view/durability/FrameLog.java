@@ -11,10 +11,12 @@ import io.lockstep.runtime.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +35,18 @@ public final class FrameLog {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int RECORD_BYTES = 256 << 10;
-    private static final int READ_BYTES = 2 << 20;
+
     private static final Codec<Frame> CODEC = Codec.of(Frame.class);
+    private static final ReadResult END = new Frames(List.of());
+
+    /** The result of {@link #readNext}. */
+    public sealed interface ReadResult {}
+
+    /** The next frames, or none at the end of the log. */
+    public record Frames(List<Frame> frames) implements ReadResult {}
+
+    /** The next record exceeds the limit, and has not been read. */
+    public record LargeRecord(int length) implements ReadResult {}
 
     private final Disk disk;
     private final String directory;
@@ -46,17 +58,23 @@ public final class FrameLog {
         this.directory = directory;
     }
 
-    /** Returns the next logged frames from {@code position}. At the end it returns none, and the log accepts appends. */
-    public List<Frame> readNext(StreamPosition position) throws IOException {
+    /** Returns the heap that {@link #append} needs besides {@code frames}. */
+    static long getAppendBufferBytes(List<Frame> frames) {
+        IntSummaryStatistics sizes = frames.stream().mapToInt(Frame::sizeBytes).summaryStatistics();
+        return 2 * Math.min(RECORD_BYTES, sizes.getSum()) + sizes.getMax();
+    }
+
+    /** Reads at most {@code maxBytes} of the frames from {@code position}. After it has reached the end, the log accepts appends. */
+    public ReadResult readNext(StreamPosition position, int maxBytes) throws IOException {
         for (long number : listFileNumbers().tailSet(fileNumber)) {
             selectFile(number);
-            List<Frame> frames = readFrames(position);
-            if (!frames.isEmpty()) {
-                return frames;
+            ReadResult result = readFrames(position, maxBytes);
+            if (!result.equals(END)) {
+                return result;
             }
             selectFile(number + 1);
         }
-        return List.of();
+        return END;
     }
 
     /** Returns a number above those of all files, once {@link #readNext} has reached the end. Does not block. */
@@ -104,13 +122,19 @@ public final class FrameLog {
         }
     }
 
-    private List<Frame> readFrames(StreamPosition position) throws IOException {
+    private ReadResult readFrames(StreamPosition position, int maxBytes) throws IOException {
         List<Frame> frames = new ArrayList<>();
         try (DiskFile file = disk.open(getPath(fileNumber))) {
             // The process may have ended before its last append was durable.
             file.sync();
-            for (long limit = endOffset + READ_BYTES; frames.isEmpty() || endOffset < limit; ) {
-                byte[] body = readRecord(file);
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+            for (long readBytes = 0; ; ) {
+                int length = readHeader(file, header);
+                readBytes = length + (frames.isEmpty() ? 0 : readBytes);
+                if (readBytes > maxBytes) {
+                    return frames.isEmpty() ? new LargeRecord(length) : new Frames(frames);
+                }
+                byte[] body = length == 0 ? null : readBody(file, length, header.getInt());
                 if (body == null) {
                     break;
                 }
@@ -124,24 +148,39 @@ public final class FrameLog {
                 }
             }
         }
-        return frames;
+        return new Frames(frames);
     }
 
-    private byte @Nullable [] readRecord(DiskFile file) throws IOException {
+    /** Returns the length of the next record and leaves {@code header} at its checksum, or returns 0 if there is none. */
+    private int readHeader(DiskFile file, ByteBuffer header) throws IOException {
         long availableBytes = file.size() - endOffset - HEADER_BYTES;
         if (availableBytes < 0) {
-            return null;
+            return 0;
         }
-        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-        file.read(endOffset, header);
+        file.read(endOffset, header.clear());
         int version = header.flip().getInt();
         int length = header.getInt();
-        if (version != FORMAT_VERSION || length <= 0 || length > availableBytes) {
+        return version == FORMAT_VERSION && length > 0 && length <= availableBytes ? length : 0;
+    }
+
+    private byte @Nullable [] readBody(DiskFile file, int length, int checksum) throws IOException {
+        if (length > 2 * RECORD_BYTES && computeChecksum(file, length) != checksum) {
             return null;
         }
         byte[] body = new byte[length];
         file.read(endOffset + HEADER_BYTES, ByteBuffer.wrap(body));
-        return Checksums.computeCrc32c(body, 0, length) == header.getInt() ? body : null;
+        return Checksums.computeCrc32c(body, 0, length) == checksum ? body : null;
+    }
+
+    /** Reads the next record in parts, so that a damaged length cannot cause a large allocation. */
+    private int computeChecksum(DiskFile file, int length) throws IOException {
+        CRC32C checksum = new CRC32C();
+        ByteBuffer part = ByteBuffer.allocate(RECORD_BYTES);
+        for (int offset = 0; offset < length; offset += part.limit()) {
+            file.read(endOffset + HEADER_BYTES + offset, part.clear().limit(Math.min(RECORD_BYTES, length - offset)));
+            checksum.update(part.flip());
+        }
+        return (int) checksum.getValue();
     }
 
     private NavigableSet<Long> listFileNumbers() throws IOException {

@@ -6,6 +6,8 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.storage.block.BlockWrite;
+import io.lockstep.view.memory.FrameReservation;
+import io.lockstep.view.memory.ViewHeap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +20,8 @@ final class LogWriter {
     private final EventLoop loop;
     private final FrameLog log;
     private final BackgroundWriter writer;
+    private final ViewHeap heap;
+    private final FrameReservation reservation;
     private final LongSupplier bufferBytes;
     private final Consumer<StreamPosition> onDurable;
     private List<Frame> unloggedFrames = new ArrayList<>();
@@ -25,16 +29,20 @@ final class LogWriter {
     private long lastWriteNanos;
     private long fileNumber;
     private boolean isReplaying = true;
+    private boolean isAppending;
 
     LogWriter(
             EventLoop loop,
             FrameLog log,
             BackgroundWriter writer,
+            ViewHeap heap,
             LongSupplier bufferBytes,
             Consumer<StreamPosition> onDurable) {
         this.loop = loop;
         this.log = log;
         this.writer = writer;
+        this.heap = heap;
+        reservation = new FrameReservation(heap, 1);
         this.bufferBytes = bufferBytes;
         this.onDurable = onDurable;
         lastWriteNanos = loop.nowNanos();
@@ -46,6 +54,7 @@ final class LogWriter {
 
     void addFrame(Frame frame) {
         if (!isReplaying) {
+            reservation.add(frame);
             unloggedFrames.add(frame);
             unloggedBytes += frame.sizeBytes();
         }
@@ -63,8 +72,9 @@ final class LogWriter {
 
     void appendIfDue() {
         boolean isDue = loop.nowNanos() - lastWriteNanos >= INTERVAL_NANOS
-                || unloggedBytes >= Math.min(BlockWrite.SLICE_BYTES, bufferBytes.getAsLong() / 4);
-        if (!isDue || unloggedFrames.isEmpty() || writer.isRunning() || writer.isFailing()) {
+                || unloggedBytes >= Math.min(BlockWrite.SLICE_BYTES, bufferBytes.getAsLong() / 4)
+                || reservation.isContended();
+        if (!isDue || unloggedFrames.isEmpty() || isAppending) {
             return;
         }
         List<Frame> frames = unloggedFrames;
@@ -72,11 +82,28 @@ final class LogWriter {
         unloggedFrames = new ArrayList<>();
         unloggedBytes = 0;
         lastWriteNanos = loop.nowNanos();
-        writer.startWrite(
-                () -> {
-                    log.append(number, frames);
-                    return frames.getLast().nextPosition();
-                },
-                onDurable);
+        isAppending = true;
+        writer.reserveMemory(
+                heap.logAppends,
+                FrameLog.getAppendBufferBytes(frames),
+                () -> writer.startWrite(
+                        () -> {
+                            log.append(number, frames);
+                            return frames;
+                        },
+                        this::finishAppend));
+    }
+
+    /** Call it once the writer has closed and is not running. */
+    void releaseMemory() {
+        reservation.release();
+        writer.releaseMemory();
+    }
+
+    private void finishAppend(List<Frame> frames) {
+        isAppending = false;
+        writer.releaseMemory();
+        frames.forEach(reservation::remove);
+        onDurable.accept(frames.getLast().nextPosition());
     }
 }

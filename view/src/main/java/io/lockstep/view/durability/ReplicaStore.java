@@ -1,7 +1,6 @@
 package io.lockstep.view.durability;
 
 import io.lockstep.runtime.Disk;
-import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.storage.block.BlockSnapshot;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.view.table.BlockSource;
@@ -13,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +41,6 @@ public final class ReplicaStore implements BlockSource {
                 .toList();
     }
 
-    /** Deletes the replicas of format version 1, which release 0.1.0 kept in a state store. The controller rebuilds them. */
-    public static void deleteObsoleteFormat(Disk disk, StateStoreFactory stores) throws IOException {
-        stores.listNames().stream().filter(name -> name.startsWith("views-")).forEach(stores::delete);
-        deleteDirectory(disk, "view-logs");
-    }
-
     public BlockStore getBlocks() {
         return blocks;
     }
@@ -63,6 +57,11 @@ public final class ReplicaStore implements BlockSource {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    @Override
+    public int getBlockLength(long diskId) {
+        return blocks.getBlockLength(diskId);
     }
 
     @Override
@@ -94,11 +93,20 @@ public final class ReplicaStore implements BlockSource {
                 .toList();
     }
 
-    /** Returns the stored checkpoint or else {@code empty}, and deletes the blocks of an interrupted one. */
-    public Checkpoint recover(Checkpoint empty) throws IOException {
+    /** Opens the files, deletes those of an interrupted checkpoint, and returns the size of the root record. */
+    public long recover() throws IOException {
         blocks.recover();
         try (BlockSnapshot snapshot = blocks.openSnapshot()) {
-            return Checkpoint.read(snapshot).orElse(empty);
+            return Arrays.stream(snapshot.getRootIds())
+                    .map(blocks::getBlockLength)
+                    .sum();
+        }
+    }
+
+    /** Follows {@link #recover}. */
+    public Optional<Checkpoint> readCheckpoint() throws IOException {
+        try (BlockSnapshot snapshot = blocks.openSnapshot()) {
+            return Checkpoint.read(snapshot).map(checkpoint -> checkpoint.upgrade(this));
         }
     }
 
@@ -106,10 +114,7 @@ public final class ReplicaStore implements BlockSource {
     public void delete() throws IOException {
         createLog().deleteBefore(Long.MAX_VALUE);
         blocks.clear();
-        deleteDirectory(disk, directory);
-    }
 
-    private static void deleteDirectory(Disk disk, String directory) throws IOException {
         for (String name : disk.list(directory)) {
             disk.delete(directory + "/" + name);
         }

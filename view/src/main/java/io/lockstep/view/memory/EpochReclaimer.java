@@ -56,7 +56,7 @@ public final class EpochReclaimer {
 
     /** Ends the current epoch and frees what no reader can still use. Only the writer calls it. */
     public void reclaim() {
-        if (retiredHandles.isEmpty()) {
+        if (retiredHandles.isEmpty() && deferredTasks.isEmpty()) {
             return;
         }
         batches.add(new Batch(epoch.getAndIncrement(), freedCount + retiredHandles.size()));

@@ -24,6 +24,7 @@ interface ColumnEncoder {
         }
         return switch (type.kind()) {
             case TEXT, VARCHAR, NUMERIC, JSON, JSONB -> DataRowBatch::writePayload;
+            case BYTEA -> DataRowBatch::writeHexText;
             case SMALLINT, INTEGER, BIGINT -> DataRowBatch::writeIntegerText;
             case TIMESTAMP, TIMESTAMPTZ, DATE -> (rows, fields) -> rows.writeDateTimeText(fields, type.kind(), zone);
             default -> general;

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.time.ZoneId;
+import java.util.HexFormat;
 import java.util.stream.LongStream;
 
 /**
@@ -83,6 +84,7 @@ final class DataRowBatch {
         if (stride > MAX_IDLE_STRIDE) {
             stride = 0;
             messages = new byte[0];
+            value.resetAndTrim(MAX_IDLE_STRIDE);
         }
     }
 
@@ -172,6 +174,29 @@ final class DataRowBatch {
         }
     }
 
+    /** Writes a bytea without the four copies that a detour through a string would make. */
+    void writeHexText(byte[] bytes) {
+        for (int row = 0; row < rowCount; row++) {
+            int offset = fieldOffsets[row];
+            int end = RowCodec.skipField(bytes, offset);
+            fieldOffsets[row] = end;
+            if (RowCodec.isNull(bytes, offset)) {
+                messageEnds[row] = writeNull(messages, messageEnds[row]);
+                continue;
+            }
+            int from = RowCodec.payloadOffset(bytes, offset);
+            byte[] target = reserve(row, 2 + 2 * (end - from));
+            int position = messageEnds[row] + LENGTH_BYTES;
+            target[position++] = '\\';
+            target[position++] = 'x';
+            for (int i = from; i < end; i++) {
+                target[position++] = (byte) HexFormat.of().toHighHexDigit(bytes[i]);
+                target[position++] = (byte) HexFormat.of().toLowHexDigit(bytes[i]);
+            }
+            messageEnds[row] = writeLength(target, messageEnds[row], position);
+        }
+    }
+
     void writeValues(byte[] bytes, ValueWriter writer) {
         for (int row = 0; row < rowCount; row++) {
             int offset = fieldOffsets[row];
@@ -193,7 +218,7 @@ final class DataRowBatch {
     private byte[] reserve(int row, int length) {
         int requiredStride = messageEnds[row] - row * stride + length + columnCount * MAX_FIXED_BYTES;
         if (requiredStride > stride) {
-            int grownStride = Math.max(requiredStride, stride + stride / 2);
+            int grownStride = requiredStride + Math.min(requiredStride / 2, MAX_IDLE_STRIDE);
             byte[] grown = new byte[Math.multiplyExact(rowCount, grownStride)];
             for (int moved = 0; moved < rowCount; moved++) {
                 System.arraycopy(

@@ -13,24 +13,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PageScanner} inside an epoch guard, and discards a result that the writer has invalidated meanwhile. */
 final class GuardedReader implements AutoCloseable {
+    /** The heap that a read may use without a reservation. Filling it takes about a millisecond. */
+    static final int DEFAULT_MEMORY_BYTES = 4 << 20;
+
     private final EpochReclaimer.Guard guard;
     private final BlockAccess access;
     private final PageScanner scanner;
 
-    GuardedReader(EpochReclaimer reclaimer, boolean mayBlock, TuningConfig tuning) {
+    GuardedReader(EpochReclaimer reclaimer, boolean mayBlock, long memoryLimitBytes, TuningConfig tuning) {
         guard = reclaimer.openGuard();
-        access = new BlockAccess(reclaimer.getArena(), mayBlock);
+        access = new BlockAccess(reclaimer.getArena(), mayBlock, memoryLimitBytes);
         scanner = new PageScanner(access, tuning.viewPageEntries());
     }
 
     /**
-     * Appends a page to {@code output}. Returns null if a block is evicted, the cut has expired or the replica has
-     * closed. Unless it returns a page, {@code output} is unchanged.
+     * Appends a page to {@code output}. Returns null if a block is evicted, a row needs more memory, the cut has expired
+     * or the replica has closed. Unless it returns a page, {@code output} is unchanged.
      */
     @Nullable
     Page read(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         int initialSize = output.size();
-        access.reset(tables.getBlockSource());
+        access.reset(tables.getBlockSource(), program.memoryPerRowByte);
         guard.enter();
         try {
             if (isValid(tables, cut)) {
@@ -49,6 +52,11 @@ final class GuardedReader implements AutoCloseable {
         }
         output.setSize(initialSize);
         return null;
+    }
+
+    /** See {@link BlockAccess#getRequiredMemoryBytes}. */
+    long getRequiredMemoryBytes() {
+        return access.getRequiredMemoryBytes();
     }
 
     Collection<LoadedBlock> getLoadedBlocks() {

@@ -26,6 +26,9 @@ final class PageScanner {
     /** The audit reads all the time, so its pages must be too short to show in the latency of other reads. */
     private static final int MAX_AUDIT_PAGE_ENTRIES = 256;
 
+    /** Bounds that time if the rows are wide, also when they are filtered out or only hashed. */
+    private static final int MAX_PAGE_WORK_BYTES = 2 << 20;
+
     private static final byte[] EMPTY = {};
 
     private final BlockAccess access;
@@ -69,6 +72,9 @@ final class PageScanner {
         while (true) {
             boolean hasMore = fillBatch(program);
             boolean isJoined = batch.tryJoinLookups(program, tables, cut);
+            if (!isJoined && batch.size() <= 1) {
+                access.markMissed();
+            }
             if (access.hasMissed()) {
                 return null;
             }
@@ -88,7 +94,7 @@ final class PageScanner {
                 checkErrors(tables, request.from(), request.to(), cut);
                 return null;
             }
-            if (entryCount >= entryLimit) {
+            if (hasReachedWorkLimit()) {
                 return continueAt(
                         tables,
                         request,
@@ -102,9 +108,14 @@ final class PageScanner {
     /** Continues from the first row of the batch, with one row in each further batch of this page. */
     private @Nullable ReadRequest rescanBatchByRow(
             ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
+        access.clearRequiredMemory();
         maxBatchSize = 1;
         entryCount = 0;
         return scanRows(program, tables, continueAt(tables, request, cut, batch.copyEntryKey(0), true), cut, output);
+    }
+
+    private boolean hasReachedWorkLimit() {
+        return entryCount >= entryLimit || (access.getWorkBytes() > MAX_PAGE_WORK_BYTES && entryCount > 0);
     }
 
     /** Returns false if the range is exhausted. */
@@ -114,7 +125,7 @@ final class PageScanner {
         long targetSize = program.filter != null
                 ? maxBatchSize
                 : Math.min(maxBatchSize, LongMath.saturatedAdd(remainingOffset, remainingLimit));
-        while (batch.size() < targetSize && !batch.isOversized() && entryCount < entryLimit) {
+        while (batch.size() < targetSize && !batch.isOversized() && !hasReachedWorkLimit()) {
             if (!cursor.next()) {
                 return false;
             }
@@ -146,7 +157,7 @@ final class PageScanner {
         long copy = Math.min(remainingOffset, weight);
         remainingOffset -= copy;
         for (; copy < weight && remainingLimit > 0; copy++) {
-            if (output.size() >= outputLimit) {
+            if (output.size() >= outputLimit || (access.getWorkBytes() > MAX_PAGE_WORK_BYTES && rowCount > 0)) {
                 remainingOffset = copy;
                 return false;
             }

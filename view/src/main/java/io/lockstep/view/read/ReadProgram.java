@@ -7,6 +7,7 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.type.TypeKind;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.table.LookupTable;
 import java.time.ZoneId;
@@ -63,6 +64,10 @@ final class ReadProgram {
 
     /** The most result columns that one stored field fills. */
     final int maxFieldCopies;
+    /** The heap that a read needs for each byte of a stored row: the row itself, its encoded message and the page. */
+    final int memoryPerRowByte;
+    /** How many leading fields of each source include all that are read. */
+    final int[] fieldCountsBySource;
 
     final Segment[] segments;
     private final IndexLayout layout;
@@ -78,8 +83,13 @@ final class ReadProgram {
                 .toList();
         Expression predicate = Expressions.substituteColumns(shape.filter(), layout.outputs());
         filter = predicate.equals(Expressions.TRUE) ? null : compileComputation(predicate);
-        stages = compileStages(listNeededLookups(
-                Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs)));
+        BitSet neededColumns = Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs);
+        stages = compileStages(listNeededLookups(neededColumns));
+        fieldCountsBySource = new int[sourceCount];
+        for (int column : neededColumns.stream().toArray()) {
+            Field field = locateColumn(column);
+            fieldCountsBySource[field.source()] = field.index() + 1;
+        }
         nullRow = RowCodec.encode(new Object[combinedWidth - layout.spineColumnCount() + 1]);
         segments = compileSegments(outputs);
         maxFieldCopies = countMaxFieldCopies(segments);
@@ -87,8 +97,14 @@ final class ReadProgram {
         columnEncoders = encoding instanceof RowEncoding.DataRows dataRows
                 ? compileEncoders(outputs, dataRows)
                 : new ColumnEncoder[0];
+        boolean mayExpand = encoding instanceof RowEncoding.DataRows
+                && outputs.stream()
+                        .map(Expression::type)
+                        .anyMatch(type -> type.isArray() || type.kind() == TypeKind.BYTEA);
+        memoryPerRowByte = 1 + 2 * maxFieldCopies * (mayExpand ? 2 : 1);
     }
 
+    /** Also adds the keys of those lookups to {@code neededColumns}. */
     private List<Integer> listNeededLookups(BitSet neededColumns) {
         List<Integer> lookupIndexes = new ArrayList<>();
         for (int i = layout.lookups().size() - 1; i >= 0; i--) {

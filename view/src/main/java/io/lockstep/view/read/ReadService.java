@@ -12,6 +12,7 @@ import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.memory.ViewHeap;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class ReadService implements LocalViews {
     final ClusterView cluster;
     final ReadableReplicas replicas;
     final EpochReclaimer reclaimer;
+    final ViewHeap heap;
     final TuningConfig tuning;
     private final Counter diskReadCounter;
     private final List<ReadServer> servers = new ArrayList<>();
@@ -31,7 +33,9 @@ public final class ReadService implements LocalViews {
             ClusterView cluster,
             ReadableReplicas replicas,
             EpochReclaimer reclaimer,
+            ViewHeap heap,
             TuningConfig tuning) {
+        this.heap = heap;
         this.cluster = cluster;
         this.replicas = replicas;
         this.reclaimer = reclaimer;

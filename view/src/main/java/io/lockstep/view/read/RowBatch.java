@@ -6,6 +6,7 @@ import io.lockstep.view.read.ReadProgram.Probe;
 import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LookupBatch;
+import io.lockstep.view.table.OverflowTable;
 import io.lockstep.view.table.RowCursor;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ final class RowBatch {
 
     private final BlockAccess access;
     private final int[] keyStarts = new int[CAPACITY];
+    private final int[] keyEnds = new int[CAPACITY];
     private final int[] rowEnds = new int[CAPACITY];
     private final long[] weights = new long[CAPACITY];
     private final int[] keyOffsets = new int[CAPACITY];
@@ -91,7 +93,7 @@ final class RowBatch {
     }
 
     byte[] copyIndexKey(int row) {
-        return Arrays.copyOfRange(access.getBytes(), keyStarts[row], rowOffsets[row]);
+        return Arrays.copyOfRange(access.getBytes(), keyStarts[row], keyEnds[row]);
     }
 
     /** Returns the index key followed by the spine row, which is unique. */
@@ -101,6 +103,7 @@ final class RowBatch {
 
     void add(RowCursor cursor, long weight) {
         keyStarts[size] = cursor.getKeyStart();
+        keyEnds[size] = cursor.getRowStart();
         rowOffsets[size] = cursor.getRowStart();
         rowEnds[size] = cursor.getRowEnd();
         weights[size++] = weight;
@@ -108,10 +111,14 @@ final class RowBatch {
 
     /**
      * Waits for memory twice per stage, whatever the number of rows and tables: for the slots, then for the buckets.
-     * Returns false if the batch has several rows and their lookup rows are too large.
+     * Returns false if the read has missed, or the rows are too large to hold together or exceed the memory limit.
      */
     boolean tryJoinLookups(ReadProgram program, IndexTables tables, long cut) {
         int nullRowOffset = access.appendBytes(program.nullRow);
+        boolean mayOverflow = tables.getOverflow().mayHaveRows();
+        if (mayOverflow && !tryLoadOverflowRows(program, tables, 0)) {
+            return false;
+        }
         for (Probe[] stage : program.stages) {
             for (int i = 0; i < stage.length; i++) {
                 addKeys(stage[i].keyFields(), lookups[i]);
@@ -128,10 +135,28 @@ final class RowBatch {
                 }
                 for (ReadProgram.Join join : stage[i].joins()) {
                     assignRows(join, lookups[i], nullRowOffset);
+                    if (mayOverflow && !tryLoadOverflowRows(program, tables, join.source())) {
+                        return false;
+                    }
                 }
             }
         }
         joinedBytes = access.getSize();
+        return access.fitsMemoryLimit(0);
+    }
+
+    /** Replaces the references among the rows of {@code source} by the fields that {@code program} reads. */
+    private boolean tryLoadOverflowRows(ReadProgram program, IndexTables tables, int source) {
+        int fieldCount = program.fieldCountsBySource[source];
+        for (int i = source * CAPACITY; fieldCount > 0 && i < source * CAPACITY + size; i++) {
+            int referenceOffset = rowOffsets[i];
+            if (OverflowTable.isReference(access.getBytes(), referenceOffset)) {
+                rowOffsets[i] = access.getSize();
+                if (!access.tryAppendOverflowRow(tables.getOverflow(), referenceOffset, fieldCount)) {
+                    return false;
+                }
+            }
+        }
         return true;
     }
 

@@ -12,6 +12,7 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.table.BlockAccess;
+import java.nio.BufferOverflowException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ final class RowEncoder {
 
     /** Rows that might be wider are not queued, because the scanner sees their size only once they are written. */
     private static final int MAX_QUEUED_ROW_BYTES = 64 << 10;
+
+    private static final int MAX_IDLE_BUFFER_BYTES = 1 << 20;
 
     private final BlockAccess access;
     private final RowBatch batch;
@@ -115,6 +118,7 @@ final class RowEncoder {
             storedRow.writeBytes(bytes, offset, RowCodec.skipFields(bytes, offset, segment.fieldCount()) - offset);
         }
         batch.releaseComputedFields();
+        access.addWork(storedRow.size());
         if (program.encoding instanceof RowEncoding.RowHashes) {
             output.writeLong(hashStoredRow());
             return true;
@@ -150,13 +154,20 @@ final class RowEncoder {
     private byte[] computeField(ReadProgram.Computation computation, int combinedWidth, int row) {
         scratch.reset();
         RowCodec.writeValue(scratch, evaluate(computation, combinedWidth, row));
-        computedBytes += scratch.size();
+        byte[] field = scratch.toByteArray();
+        scratch.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
+        computedBytes += field.length;
         if (computedBytes > MAX_COMPUTED_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the computed columns of a row exceed " + MAX_COMPUTED_BYTES + " bytes");
         }
-        return scratch.toByteArray();
+        access.addWork(field.length);
+        if (computedBytes > MAX_QUEUED_ROW_BYTES && !access.fitsMemoryLimit(field.length)) {
+            access.markMissed();
+            throw new BufferOverflowException();
+        }
+        return field;
     }
 
     private @Nullable Object evaluate(ReadProgram.Computation computation, int combinedWidth, int row) {

@@ -9,6 +9,7 @@ import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Brings evicted blocks of one replica back into memory: those that its writer needs, and after a restart all that fit. */
 final class BlockLoader {
@@ -16,14 +17,16 @@ final class BlockLoader {
     /** Reading this many blocks from the page cache keeps the event loop for about a millisecond. */
     private static final int MAX_CACHED_READS = 512;
 
+    private final ReplicaContext context;
     private final ReplicaStore store;
     private final IndexTables tables;
     private final ReplicaTasks tasks;
-    private final BlockSweep preloadSweep = new BlockSweep(0);
+    private BlockSweep preloadSweep = new BlockSweep(0);
     private boolean isLoading;
     private boolean isPreloading;
 
-    BlockLoader(ReplicaStore store, IndexTables tables, ReplicaTasks tasks) {
+    BlockLoader(ReplicaContext context, ReplicaStore store, IndexTables tables, ReplicaTasks tasks) {
+        this.context = context;
         this.store = store;
         this.tables = tables;
         this.tasks = tasks;
@@ -51,31 +54,54 @@ final class BlockLoader {
             return;
         }
         isLoading = true;
-        tasks.runBlocking(() -> store.loadBlocks(blocks), loaded -> {
+        startReading(blocks, loaded -> {
             isLoading = false;
             installBlocks(blocks, loaded);
             onLoaded.run();
         });
     }
 
-    /** Blocks. The caller is the writer of the tables. */
-    void loadMissingBlocks() {
-        List<DiskBlock> blocks = takeMissingBlocks();
-        installBlocks(blocks, store.loadBlocks(blocks));
+    /**
+     * Loads missing blocks one by one: {@code minBytes} of them, and more while the cache has room. Blocks. The caller is
+     * the writer of the tables.
+     */
+    void loadMissingBlocks(long minBytes) {
+        long loadedBytes = 0;
+        for (DiskBlock block : takeMissingBlocks()) {
+            if (loadedBytes >= minBytes && context.memory().isExhausted()) {
+                return;
+            }
+            installBlocks(List.of(block), store.loadBlocks(List.of(block)));
+            loadedBytes += getLength(block);
+        }
     }
 
     /** Loads the next slice of all blocks, so that reads after a restart do not have to load each one. */
     void preloadSlice() {
         if (!isPreloading && !preloadSweep.isFinished(tables)) {
-            List<DiskBlock> blocks = preloadSweep.collect(tables, PRELOAD_SLICE_BLOCKS, BlockTable::findEvicted);
+            long position = preloadSweep.getPosition();
+            List<DiskBlock> blocks =
+                    preloadSweep.collect(tables, PRELOAD_SLICE_BLOCKS, BlockTable::findEvicted, this::getLength);
             isPreloading = true;
-            tasks.runBlocking(
-                    () -> store.loadBlocks(blocks),
-                    loaded -> tasks.runWithTables(() -> {
-                        isPreloading = false;
-                        installBlocks(blocks, loaded);
-                    }));
+            startReading(blocks, loaded -> {
+                isPreloading = false;
+                if (tasks.areTablesOffLoop()) {
+                    // Keeping the blocks until the batch ends would keep their heap too.
+                    preloadSweep = new BlockSweep(position);
+                } else {
+                    installBlocks(blocks, loaded);
+                }
+            });
         }
+    }
+
+    private void startReading(List<DiskBlock> blocks, Consumer<List<LoadedBlock>> onRead) {
+        long byteCount = blocks.stream().mapToLong(this::getLength).sum();
+        tasks.runBlocking(context.heap().tasks, byteCount, () -> store.loadBlocks(blocks), onRead);
+    }
+
+    private int getLength(DiskBlock block) {
+        return store.getBlockLength(block.diskId());
     }
 
     private List<DiskBlock> takeMissingBlocks() {

@@ -5,10 +5,13 @@ import io.lockstep.view.table.IndexTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A position in a pass over all the blocks of a replica, which may change between steps. */
 final class BlockSweep {
+    static final int SLICE_BYTES = 1 << 20;
+
     private int tableIndex;
     private int blockId;
 
@@ -26,10 +29,14 @@ final class BlockSweep {
         return tableIndex >= tables.listTables().size();
     }
 
-    /** Visits the next {@code blockCount} blocks, and returns the results that are not null. */
-    <T> List<T> collect(IndexTables tables, int blockCount, BiFunction<BlockTable, Integer, @Nullable T> selector) {
+    /** Visits the next {@code blockCount} blocks, or fewer once the results reach {@link #SLICE_BYTES}. Omits null results. */
+    <T> List<T> collect(
+            IndexTables tables,
+            int blockCount,
+            BiFunction<BlockTable, Integer, @Nullable T> selector,
+            ToIntFunction<T> getLength) {
         List<T> results = new ArrayList<>();
-        for (int i = 0; i < blockCount && !isFinished(tables); i++) {
+        for (int i = 0, byteCount = 0; i < blockCount && byteCount < SLICE_BYTES && !isFinished(tables); i++) {
             BlockTable blocks = tables.listTables().get(tableIndex).getBlocks();
             if (blockId >= blocks.getIdLimit()) {
                 tableIndex++;
@@ -39,6 +46,7 @@ final class BlockSweep {
             T result = selector.apply(blocks, blockId++);
             if (result != null) {
                 results.add(result);
+                byteCount += getLength.applyAsInt(result);
             }
         }
         return results;

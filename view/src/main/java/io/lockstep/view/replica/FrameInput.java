@@ -6,7 +6,10 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.stream.Subscription;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.durability.FrameLog;
+import io.lockstep.view.memory.FrameReservation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,16 +20,27 @@ final class FrameInput {
     /** A batch keeps a version for each of its cuts, so many cuts make the changes of a hot key expensive. */
     private static final int MAX_BATCH_FRAMES = 256;
 
+    /** A frame's changes take about twice its size as objects, while they are sorted and applied. */
+    private static final int HEAP_BYTES_PER_FRAME_BYTE = 3;
+
+    private static final int LOG_READ_BYTES = 512 << 10;
+
+    private final ReplicaContext context;
+    private final FrameReservation reservation;
     private final FrameLog log;
     private final ReplicaTasks tasks;
     private final ArrayDeque<Frame> frames = new ArrayDeque<>();
     private @Nullable Subscription subscription;
+    private @Nullable Cancellable memoryRequest;
+    private List<Frame> takenFrames = List.of();
     private StreamPosition endPosition;
     private long queuedBytes;
     private boolean isReadingLog;
     private boolean isLogExhausted;
 
-    FrameInput(FrameLog log, StreamPosition position, ReplicaTasks tasks) {
+    FrameInput(ReplicaContext context, FrameLog log, StreamPosition position, ReplicaTasks tasks) {
+        this.context = context;
+        reservation = new FrameReservation(context.heap(), HEAP_BYTES_PER_FRAME_BYTE);
         this.log = log;
         this.tasks = tasks;
         endPosition = position;
@@ -45,20 +59,22 @@ final class FrameInput {
         return subscription != null;
     }
 
-    /** Queues up to about {@code maxBytes}. Taking frames from the stream lets the projector send more. */
+    /** Queues up to about {@code maxBytes}, as the heap allows. Taking frames from the stream lets the projector send more. */
     void readAhead(long maxBytes) {
         if (subscription != null) {
-            while (queuedBytes < maxBytes && subscription.peek() != null) {
-                queueFrame(requireNonNull(subscription.poll()));
+            while (queuedBytes < maxBytes && memoryRequest == null && subscription.peek() != null) {
+                Frame frame = requireNonNull(subscription.peek());
+                if (reservation.tryAdd(frame)) {
+                    queueStreamFrame();
+                } else {
+                    memoryRequest = reservation.addWhenAvailable(
+                            frame, context.loop(), () -> tasks.runGuarded(this::queueStreamFrame));
+                    // The other replicas release memory by logging their frames.
+                    context.requestStep().run();
+                }
             }
         } else if (queuedBytes < maxBytes && !isReadingLog && !isLogExhausted) {
-            StreamPosition position = endPosition;
-            isReadingLog = true;
-            tasks.runBlocking(() -> log.readNext(position), logged -> {
-                isReadingLog = false;
-                isLogExhausted = logged.isEmpty();
-                logged.forEach(this::queueFrame);
-            });
+            readLog(context.heap().frames, LOG_READ_BYTES);
         }
     }
 
@@ -66,9 +82,9 @@ final class FrameInput {
         return queuedBytes;
     }
 
-    /** Returns false if only a new message from the projector can bring further frames. */
+    /** Returns false if only a new message from the projector or released memory can bring further frames. */
     boolean mayHaveMore() {
-        return !frames.isEmpty() || subscription == null || subscription.peek() != null;
+        return !frames.isEmpty() || subscription == null || (subscription.peek() != null && memoryRequest == null);
     }
 
     /** Returns whether the queue holds only the beginning of a cut whose end the stream has yet to deliver. */
@@ -76,7 +92,7 @@ final class FrameInput {
         return subscription != null && !frames.isEmpty() && frames.getFirst().cut() == endPosition.cut();
     }
 
-    /** Removes about {@code maxBytes} of frames, or all if there are fewer. */
+    /** Removes about {@code maxBytes} of frames, or all if there are fewer. They count until {@link #releaseTakenFrames}. */
     List<Frame> takeFrames(long maxBytes) {
         List<Frame> batch = new ArrayList<>();
         long remainingBytes = queuedBytes - maxBytes;
@@ -84,13 +100,49 @@ final class FrameInput {
             batch.add(frames.removeFirst());
             queuedBytes -= batch.getLast().sizeBytes();
         }
+        takenFrames = batch;
         return batch;
+    }
+
+    void releaseTakenFrames() {
+        for (int i = 0; i < takenFrames.size(); i++) {
+            reservation.remove(takenFrames.get(i));
+        }
+        takenFrames = List.of();
     }
 
     void close() {
         if (subscription != null) {
             subscription.close();
         }
+        if (memoryRequest != null) {
+            memoryRequest.cancel();
+        }
+        frames.clear();
+        takenFrames = List.of();
+        reservation.release();
+    }
+
+    private void queueStreamFrame() {
+        memoryRequest = null;
+        queueFrame(requireNonNull(requireNonNull(subscription).poll()));
+    }
+
+    private void readLog(MemoryPool pool, int maxBytes) {
+        StreamPosition position = endPosition;
+        isReadingLog = true;
+        tasks.runBlocking(
+                pool, (long) HEAP_BYTES_PER_FRAME_BYTE * maxBytes, () -> log.readNext(position, maxBytes), result -> {
+                    isReadingLog = false;
+                    switch (result) {
+                        case FrameLog.LargeRecord(int length) -> readLog(context.heap().wideFrames, length);
+                        case FrameLog.Frames(List<Frame> logged) -> {
+                            isLogExhausted = logged.isEmpty();
+                            logged.forEach(reservation::add);
+                            logged.forEach(this::queueFrame);
+                        }
+                    }
+                });
     }
 
     private void queueFrame(Frame frame) {

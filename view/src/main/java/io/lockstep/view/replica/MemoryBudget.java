@@ -1,5 +1,7 @@
 package io.lockstep.view.replica;
 
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockTable;
@@ -15,24 +17,31 @@ public final class MemoryBudget {
     private static final int MIN_SLAB_BYTES = 16 << 10;
     private static final int MAX_SLAB_BYTES = 32 << 20;
     private static final int SLABS_PER_BUDGET = 64;
-    /** The disk id and the file index, which are on the heap. */
-    private static final int METADATA_BYTES_PER_BLOCK = 22;
+    /** The share of the cache and the heap together that directories and block metadata may take. */
+    private static final double MAX_UNEVICTABLE_SHARE = 0.4;
 
     private static final double EVICTION_THRESHOLD = 0.9;
     private static final double PRELOAD_THRESHOLD = 0.88;
     private static final double MAX_DIRTY_SHARE = 0.35;
     private static final int EVICTION_ROUNDS_PER_PASS = 512;
     private static final int MAX_EVICTION_ROUNDS = 16;
+    /** Visiting this many blocks takes about a millisecond. */
+    private static final int MAX_URGENT_EVICTION_VISITS = 32 << 10;
     /** A lookup bucket is about an eighth of a chunk, but costs as much to load again. */
     private static final double BUCKET_CLOCK_SPEED = 0.125;
 
     private final long budgetBytes;
     private final Arena arena;
     private final EpochReclaimer reclaimer;
-    private long arenaLimit;
+    private final long maxUnevictableBytes;
+    private volatile long arenaLimit;
+    /** The eviction rounds since the memory was last not exhausted. */
+    private int exhaustedRoundCount;
+
     private int replicaCount = 1;
 
-    public MemoryBudget(long budgetBytes) {
+    public MemoryBudget(long budgetBytes, long heapBytes) {
+        maxUnevictableBytes = (long) (MAX_UNEVICTABLE_SHARE * (budgetBytes + heapBytes));
         this.budgetBytes = budgetBytes;
         arenaLimit = budgetBytes;
         arena = new Arena(
@@ -69,20 +78,45 @@ public final class MemoryBudget {
         return exceeds((1 + EVICTION_THRESHOLD) / 2);
     }
 
+    /** Thread-safe, and approximate off the event loop. */
     public boolean isExhausted() {
         return exceeds(1);
+    }
+
+    /** Returns whether the memory is exhausted, and another call of {@link #enforce} may change that. */
+    public boolean isEvictionUnfinished() {
+        return exhaustedRoundCount > 0 && exhaustedRoundCount < EVICTION_ROUNDS_PER_PASS;
+    }
+
+    /** Fails the largest replica if all together hold too much that cannot be evicted. */
+    public void checkUnevictableBytes(List<ReplicaWriter> writers) {
+        ToLongFunction<ReplicaWriter> getBytes = writer -> writer.getTables().getUnevictableBytes();
+        long totalBytes = writers.stream().mapToLong(getBytes).sum();
+        if (totalBytes > maxUnevictableBytes) {
+            Collections.max(writers, Comparator.comparingLong(getBytes)).fail(createOversizedError(totalBytes));
+        }
+    }
+
+    /** Refuses to open a checkpoint whose root record alone exceeds that limit. */
+    void checkRootBytes(long rootBytes) {
+        if (rootBytes > maxUnevictableBytes) {
+            throw createOversizedError(rootBytes);
+        }
     }
 
     /** Frees what it can. Returns false if the replicas must stop applying frames until a checkpoint completes. */
     public boolean enforce(List<ReplicaWriter> writers) {
         replicaCount = Math.max(1, writers.size());
         reclaimer.reclaim();
+        exhaustedRoundCount = isExhausted() && !writers.isEmpty() ? exhaustedRoundCount : 0;
         if (arena.getAllocatedBytes() < budgetBytes / 8) {
             return true;
         }
-        arenaLimit = Math.max(
-                budgetBytes / 4 + sum(writers, BlockTable::getIndexBytes),
-                budgetBytes - METADATA_BYTES_PER_BLOCK * sum(writers, BlockTable::getIdLimit));
+        long metadataBytes = 0;
+        for (ReplicaWriter writer : writers) {
+            metadataBytes += writer.getTables().getMetadataBytes();
+        }
+        arenaLimit = Math.max(budgetBytes / 4 + sum(writers, BlockTable::getIndexBytes), budgetBytes - metadataBytes);
         if (!exceeds(EVICTION_THRESHOLD) || writers.isEmpty()) {
             return true;
         }
@@ -95,13 +129,28 @@ public final class MemoryBudget {
                                     writer -> writer.getTables().sumOverBlockTables(BlockTable::getDirtyBytes)))
                     .requestCheckpoint();
         }
-        int maxRounds = isExhausted() && !needsCheckpoint ? EVICTION_ROUNDS_PER_PASS : MAX_EVICTION_ROUNDS;
+        long maxRounds = isExhausted() && !needsCheckpoint ? computeUrgentRoundCount(writers) : MAX_EVICTION_ROUNDS;
         for (int round = 0; round < maxRounds && needsEviction(writers); round++) {
             evictRound(writers);
+            exhaustedRoundCount =
+                    isExhausted() && !needsCheckpoint ? Math.min(exhaustedRoundCount + 1, EVICTION_ROUNDS_PER_PASS) : 0;
         }
         return !isExhausted()
                 || !(needsCheckpoint
+                        || isEvictionUnfinished()
                         || writers.stream().anyMatch(writer -> writer.isWriting() || writer.isApplyingBatch()));
+    }
+
+    private static int computeUrgentRoundCount(List<ReplicaWriter> writers) {
+        long visitsPerRound = sum(writers, blocks -> 1 + blocks.getIdLimit() / EVICTION_ROUNDS_PER_PASS);
+        return Math.clamp(MAX_URGENT_EVICTION_VISITS / visitsPerRound, MAX_EVICTION_ROUNDS, EVICTION_ROUNDS_PER_PASS);
+    }
+
+    private SqlException createOversizedError(long byteCount) {
+        return new SqlException(
+                SqlState.OUT_OF_MEMORY,
+                "the directories of this node's view replicas need %d bytes of memory, and the limit is %d; add memory, or view partitions and nodes"
+                        .formatted(byteCount, maxUnevictableBytes));
     }
 
     /** Replaced blocks that only a running checkpoint still holds may use the memory above the threshold. */

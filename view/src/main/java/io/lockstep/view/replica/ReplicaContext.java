@@ -4,7 +4,11 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.view.memory.ViewHeap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 
 /**
  * What the replicas of one node share.
@@ -18,9 +22,28 @@ public record ReplicaContext(
         StreamSubscriber subscriber,
 
         MemoryBudget memory,
+        ViewHeap heap,
         CutHistory history,
         Runnable requestStep) {
     EventLoop loop() {
         return rpc.endpoint().loop();
+    }
+
+    /** Like {@link EventLoop#runBlocking}, but holds {@code byteCount} of {@code pool} until the callback has run. */
+    <T> void runBlocking(
+            MemoryPool pool, long byteCount, Callable<T> work, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        pool.reserveWhenAvailable(
+                byteCount,
+                loop(),
+                reservation -> loop().runBlocking(
+                                work,
+                                result -> {
+                                    onSuccess.accept(result);
+                                    reservation.release();
+                                },
+                                failure -> {
+                                    onFailure.accept(failure);
+                                    reservation.release();
+                                }));
     }
 }

@@ -1,5 +1,6 @@
 package io.lockstep.view.replica;
 
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.table.IndexTables;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
@@ -44,19 +45,30 @@ final class ReplicaTasks {
         }
     }
 
-    /** Runs {@code work}, which does not modify the tables. */
-    <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess) {
-        startWork(work, () -> {}, onSuccess);
+    /** Runs {@code work}, which does not modify the tables, once {@code pool} has {@code byteCount} for it. */
+    <T> void runBlocking(MemoryPool pool, long byteCount, Callable<T> work, Consumer<T> onSuccess) {
+        runningCount++;
+        context.runBlocking(
+                pool, byteCount, work, result -> finishWork(() -> onSuccess.accept(result)), this::failWork);
     }
 
     void modifyTablesOffLoop(Runnable work, Runnable onSuccess) {
         setTablesOffLoop(true);
-        startWork(Executors.callable(work, true), () -> setTablesOffLoop(false), _ -> {
-            onSuccess.run();
-            while (!tasksAwaitingTables.isEmpty()) {
-                runGuarded(tasksAwaitingTables.removeFirst());
-            }
-        });
+        runningCount++;
+        context.loop()
+                .runBlocking(
+                        Executors.callable(work, true),
+                        _ -> {
+                            setTablesOffLoop(false);
+                            finishWork(onSuccess);
+                            while (!tasksAwaitingTables.isEmpty()) {
+                                runGuarded(tasksAwaitingTables.removeFirst());
+                            }
+                        },
+                        failure -> {
+                            setTablesOffLoop(false);
+                            failWork(failure);
+                        });
     }
 
     /** Runs {@code task} unless the replica has closed, and schedules its next step. */
@@ -76,17 +88,12 @@ final class ReplicaTasks {
         tables.listTables().forEach(table -> table.getBlocks().setWriterOffLoop(value));
     }
 
-    private <T> void startWork(Callable<T> work, Runnable onFinished, Consumer<T> onSuccess) {
-        runningCount++;
-        Consumer<Runnable> finish = outcome -> {
-            runningCount--;
-            onFinished.run();
-            runGuarded(outcome);
-        };
-        context.loop()
-                .runBlocking(
-                        work,
-                        result -> finish.accept(() -> onSuccess.accept(result)),
-                        failure -> finish.accept(() -> onFailure.accept(failure)));
+    private void finishWork(Runnable outcome) {
+        runningCount--;
+        runGuarded(outcome);
+    }
+
+    private void failWork(Exception failure) {
+        finishWork(() -> onFailure.accept(failure));
     }
 }

@@ -5,15 +5,18 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.protocol.stream.StreamSubscriber;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.durability.Checkpoint;
 import io.lockstep.view.durability.Checkpointer;
 import io.lockstep.view.durability.FrameLog;
 import io.lockstep.view.durability.ReplicaStore;
+import io.lockstep.view.memory.FrameReservation;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.IndexTables.Availability;
 import io.lockstep.view.table.PartitionKey;
 import io.lockstep.view.table.VersionedTable;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private static final int MIN_BATCH_BYTES = 4 * SLICE_BYTES;
 
     private static final int VACUUM_SLICE_BLOCKS = 128;
+    /** The most blocks that a step edits, vacuums or requests, in bytes. */
+    private static final int SLICE_QUOTA_BYTES = 2 << 20;
 
     /** Receives the reasons for which the writer cannot continue. */
     interface Owner {
@@ -54,7 +59,11 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private StreamPosition nextPosition;
 
     private boolean hasPendingChanges;
+    /** Whether the pending changes are the rest of a batch, and so too many for the event loop. */
+    private boolean isBatchUnfinished;
+
     private boolean isVacuumDue;
+    private boolean areTablesReleased;
     private int ticksWithoutProgress;
     private int ticksWithoutRetention;
 
@@ -74,12 +83,13 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         nextPosition = checkpoint.position();
         FrameLog log = store.createLog();
         tasks = new ReplicaTasks(context, tables, owner::onCorruption);
-        input = new FrameInput(log, nextPosition, tasks);
-        loader = new BlockLoader(store, tables, tasks);
+        input = new FrameInput(context, log, nextPosition, tasks);
+        loader = new BlockLoader(context, store, tables, tasks);
         retentionTask = context.history().createRetentionTask(tables);
         checkpointer = new Checkpointer(
                 context.loop(),
                 context.memory().getReclaimer().getArena(),
+                context.heap(),
                 store.getBlocks(),
                 log,
                 tables,
@@ -120,6 +130,10 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         return checkpointer.isWriting();
     }
 
+    void fail(Exception cause) {
+        owner.onCorruption(cause);
+    }
+
     void requestCheckpoint() {
         checkpointer.requestCheckpoint();
         writeIfDue();
@@ -128,6 +142,11 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** Does a bounded amount of work, and returns whether more is ready. */
     boolean step(boolean acceptsFrames) {
         long maxBatchBytes = context.memory().getMaxBatchBytes();
+        MemoryPool frameMemory = context.heap().frames;
+        if (frameMemory.getAvailableBytes() < frameMemory.getCapacityBytes() / 2) {
+            // Backlogs leave the other half to the replicas that are up to date.
+            maxBatchBytes = Math.min(maxBatchBytes, Math.max(input.getQueuedBytes(), MIN_BATCH_BYTES));
+        }
         input.readAhead(Math.max(maxBatchBytes, MIN_BATCH_BYTES));
         boolean hasMore = !isApplyingBatch() && stepTables(acceptsFrames, maxBatchBytes);
         updateAvailability();
@@ -146,8 +165,14 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         if (!tasks.isIdle() || checkpointer.isUsingDisk()) {
             return false;
         }
-        tables.listTables().forEach(VersionedTable::close);
-        return true;
+        if (!areTablesReleased) {
+            areTablesReleased = true;
+            checkpointer.releaseMemory();
+            // Only the event loop may pass blocks to the reclaimer.
+            tables.listTables().forEach(table -> table.getBlocks().finishCheckpoint());
+            tasks.modifyTablesOffLoop(() -> tables.listTables().forEach(VersionedTable::close), () -> {});
+        }
+        return tasks.isIdle();
     }
 
     @Override
@@ -168,27 +193,49 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         if (loader.isLoading()) {
             return false;
         }
-        boolean acceptsInput = acceptsFrames && !hasPendingChanges && !checkpointer.isFull();
-        if (acceptsInput && input.needsStream()) {
-            subscribe();
+        if (!acceptsFrames) {
+            writeIfDue();
+            return false;
         }
-        boolean hasBacklog =
-                input.awaitsEndOfCut() || input.getQueuedBytes() >= Math.min(MIN_BATCH_BYTES, maxBatchBytes);
-        if (!acceptsInput || !hasBacklog || maxBatchBytes == 0) {
-            return applySlice(acceptsInput ? takeFrames(SLICE_BYTES) : List.of());
+        if (isBatchUnfinished) {
+            startBatch(List.of());
+            return false;
         }
-        if (input.awaitsEndOfCut() && input.getQueuedBytes() < maxBatchBytes) {
+        if (hasPendingChanges || checkpointer.isFull()) {
             return applySlice(List.of());
         }
-        List<Frame> frames = takeFrames(maxBatchBytes);
+        if (input.needsStream()) {
+            subscribe();
+        }
+        boolean hasBacklog = maxBatchBytes > 0
+                && (input.awaitsEndOfCut() || input.getQueuedBytes() >= Math.min(MIN_BATCH_BYTES, maxBatchBytes));
+        if (hasBacklog
+                && input.awaitsEndOfCut()
+                && input.getQueuedBytes() < maxBatchBytes
+                && !isFrameMemoryContended()) {
+            return applySlice(List.of());
+        }
+        List<Frame> frames = takeFrames(hasBacklog ? maxBatchBytes : SLICE_BYTES);
+        // A wide frame exceeds a slice, so it can only be the last.
+        if (hasBacklog || (!frames.isEmpty() && FrameReservation.isWide(frames.getLast()))) {
+            startBatch(frames);
+            return false;
+        }
+        return applySlice(frames);
+    }
+
+    private boolean isFrameMemoryContended() {
+        return context.heap().frames.hasWaiters() || context.heap().wideFrames.hasWaiters();
+    }
+
+    private void startBatch(List<Frame> frames) {
         hasPendingChanges = true;
-        tasks.modifyTablesOffLoop(() -> applyBatch(frames), () -> {
+        tasks.modifyTablesOffLoop(() -> isBatchUnfinished = !applyBatch(frames), () -> {
             // The ticks during the batch must not age its cut, or the cut that readers are using would expire at once.
             advanceRetention();
-            applyAndPublish();
+            publishIfComplete(!isBatchUnfinished);
             updateAvailability();
         });
-        return false;
     }
 
     private void advanceRetention() {
@@ -211,35 +258,44 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     /** Returns whether more work may be ready. */
     private boolean applySlice(List<Frame> frames) {
+        boolean hasChanges = hasPendingChanges || !frames.isEmpty();
         frames.forEach(tables::addFrame);
         applyAndPublish();
-        boolean hasMoreToVacuum = isVacuumDue && vacuumTables(VACUUM_SLICE_BLOCKS);
-        isVacuumDue &= hasMoreToVacuum || !tables.getMissingBlocks().isEmpty();
+        isVacuumDue = isVacuumDue && tables.vacuum(VACUUM_SLICE_BLOCKS, SLICE_QUOTA_BYTES);
         loader.startLoadingMissingBlocks(this::applyAndPublish);
-        return hasMoreToVacuum || (!frames.isEmpty() && input.mayHaveMore());
+        return isVacuumDue || hasPendingChanges || (hasChanges && input.mayHaveMore());
     }
 
-    /** Runs off the event loop. */
-    private void applyBatch(List<Frame> frames) {
+    /** Runs off the event loop. Returns false if it has stopped early, because the memory is exhausted. */
+    private boolean applyBatch(List<Frame> frames) {
+        BooleanSupplier hasMemory = () -> !context.memory().isExhausted();
         frames.forEach(tables::addFrame);
-        while (!tables.applyPendingChanges()) {
-            loader.loadMissingBlocks();
+        // The first attempt may only request blocks, so the second runs in any case.
+        for (int attempt = 1; !tables.applyPendingChanges(SLICE_QUOTA_BYTES, hasMemory); attempt++) {
+            if (attempt > 1 && !hasMemory.getAsBoolean()) {
+                tables.getMissingBlocks().clear();
+                return false;
+            }
+            loader.loadMissingBlocks(SLICE_QUOTA_BYTES);
         }
         int sliceCount = 1 + frames.stream().mapToInt(Frame::sizeBytes).sum() / SLICE_BYTES;
-        vacuumTables(sliceCount * VACUUM_SLICE_BLOCKS);
-        loader.loadMissingBlocks();
-    }
-
-    private boolean vacuumTables(int maxBlockCount) {
-        boolean hasMore = false;
-        for (VersionedTable table : tables.listTables()) {
-            hasMore |= table.vacuum(maxBlockCount);
+        for (int i = 0;
+                i < sliceCount && hasMemory.getAsBoolean() && tables.vacuum(VACUUM_SLICE_BLOCKS, SLICE_QUOTA_BYTES);
+                i++) {
+            loader.loadMissingBlocks(SLICE_QUOTA_BYTES);
         }
-        return hasMore;
+        return true;
     }
 
     private void applyAndPublish() {
-        hasPendingChanges = !tables.applyPendingChanges();
+        publishIfComplete(tables.applyPendingChanges(SLICE_QUOTA_BYTES, () -> false));
+    }
+
+    private void publishIfComplete(boolean areChangesApplied) {
+        hasPendingChanges = !areChangesApplied;
+        if (areChangesApplied) {
+            input.releaseTakenFrames();
+        }
         long completeCut = findCompleteCut();
         if (!hasPendingChanges
                 && completeCut >= definition.startCut().number()
@@ -255,7 +311,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     private void writeIfDue() {
-        if (!hasPendingChanges) {
+        if (!isApplyingBatch()) {
             checkpointer.writeIfDue(nextPosition, context.memory().isNearlyExhausted());
         }
     }

@@ -17,6 +17,7 @@ import io.lockstep.protocol.transfer.CheckpointReader;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.view.durability.Checkpoint;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.durability.Checkpointer;
@@ -57,6 +58,10 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private static final long TRANSFER_HOLD_NANOS = SECONDS.toNanos(15);
 
     private static final int VERIFY_SLICE_BLOCKS = 256;
+    /** The encoded and decoded record, and the items from which the directory is built. */
+    private static final int HEAP_BYTES_PER_ROOT_BYTE = 8;
+    /** A page of a sibling's checkpoint, its entries, and the buffer from which they are written. */
+    private static final int DOWNLOAD_HEAP_BYTES = 3 << 20;
 
     private enum State {
         RECOVER,
@@ -67,10 +72,12 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         REMOVED
     }
 
+    private record RestoredState(Checkpoint checkpoint, IndexTables tables) {}
+
     private final ReplicaContext context;
     private final DataflowDefinition definition;
     private final PartitionKey key;
-    private final IndexLayout layout;
+
     private final ReplicaStore store;
     private State state = State.RECOVER;
     private @Nullable ReplicaWriter writer;
@@ -85,7 +92,6 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         this.context = context;
         this.definition = definition;
         key = new PartitionKey(definition.id(), partition);
-        layout = definition.planLayout();
         store = new ReplicaStore(context.runtime().disk(), key);
         retryAtNanos = context.loop().nowNanos();
         holdUntilNanos = retryAtNanos;
@@ -118,9 +124,9 @@ public final class ViewReplica implements ReplicaWriter.Owner {
             writer = null;
             switch (state) {
                 case RECOVER -> recover();
-                case DISCARD -> runBlocking(this::deleteStoredState, _ -> enter(State.COPY));
+                case DISCARD -> runBlocking(0, this::deleteStoredState, _ -> advance(State.DISCARD, State.COPY));
                 case COPY -> copySibling();
-                case REMOVE -> runBlocking(this::deleteStoredState, _ -> enter(State.REMOVED));
+                case REMOVE -> runBlocking(0, this::deleteStoredState, _ -> enter(State.REMOVED));
                 case RUN, REMOVED -> {}
             }
         }
@@ -178,7 +184,13 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     }
 
     private void verifySlice(ReplicaWriter running, BlockSweep sweep, Consumer<Message> responder) {
-        List<LoadedBlock> cachedBlocks = sweep.collect(running.getTables(), VERIFY_SLICE_BLOCKS, BlockTable::findClean);
+        MemoryReservation memory = context.heap().tasks.createReservation();
+        if (!memory.tryGrow(BlockSweep.SLICE_BYTES)) {
+            responder.accept(new ViewMessage.Declined(ViewMessage.Reason.OVERLOADED));
+            return;
+        }
+        List<LoadedBlock> cachedBlocks = sweep.collect(
+                running.getTables(), VERIFY_SLICE_BLOCKS, BlockTable::findClean, block -> block.bytes().length);
         long nextPosition = sweep.isFinished(running.getTables()) ? 0 : sweep.getPosition();
         // A checkpoint may have replaced a block in the meantime.
         Consumer<List<DiskBlock>> respond = differing -> responder.accept(
@@ -186,8 +198,14 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         context.loop()
                 .runBlocking(
                         () -> store.findDifferingBlocks(cachedBlocks, nextPosition == 0),
-                        differing -> running.getTasks().runWithTables(() -> respond.accept(differing)),
-                        cause -> responder.accept(handleVerificationFailure(running, cause)));
+                        differing -> {
+                            memory.release();
+                            running.getTasks().runWithTables(() -> respond.accept(differing));
+                        },
+                        cause -> {
+                            memory.release();
+                            responder.accept(handleVerificationFailure(running, cause));
+                        });
     }
 
     private Message handleVerificationFailure(ReplicaWriter verified, Exception cause) {
@@ -231,24 +249,48 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         context.requestStep().run();
     }
 
+    private void advance(State expected, State next) {
+        if (state == expected) {
+            enter(next);
+        }
+    }
+
     private boolean deleteStoredState() throws IOException {
         store.delete();
         return true;
     }
 
     private void recover() {
+        runBlocking(
+                0,
+                this::openStore,
+                rootBytes -> runBlocking(HEAP_BYTES_PER_ROOT_BYTE * rootBytes, this::restoreTables, this::startWriter));
+    }
+
+    private long openStore() throws IOException {
+        long rootBytes = store.recover();
+        context.memory().checkRootBytes(rootBytes);
+        return rootBytes;
+    }
+
+    private RestoredState restoreTables() throws IOException {
         long startCut = definition.startCut().number();
-        runBlocking(() -> store.recover(Checkpoint.createEmpty(startCut, layout)), checkpoint -> {
-            var tables = new IndexTables(
-                    layout,
-                    context.memory().getReclaimer(),
-                    store,
-                    checkpoint.tables(),
-                    Math.max(startCut, checkpoint.position().cut() - 1));
-            writer = new ReplicaWriter(context, definition, key, store, tables, checkpoint, this);
+        IndexLayout layout = definition.planLayout();
+        Checkpoint checkpoint = store.readCheckpoint().orElseGet(() -> Checkpoint.createEmpty(startCut, layout));
+        long oldestCut = Math.max(startCut, checkpoint.position().cut() - 1);
+        return new RestoredState(
+                checkpoint,
+                new IndexTables(layout, context.memory().getReclaimer(), store, checkpoint.tables(), oldestCut));
+    }
+
+    private void startWriter(RestoredState restored) {
+        writer = new ReplicaWriter(context, definition, key, store, restored.tables(), restored.checkpoint(), this);
+        if (state == State.RECOVER) {
             failure = null;
             enter(State.RUN);
-        });
+        } else {
+            writer.close();
+        }
     }
 
     private void copySibling() {
@@ -268,8 +310,15 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         siblingIds.sort(Comparator.comparing(nodeId -> !metadata.isResponsive(nodeId)));
         isBusy = true;
         Address sibling = Service.VIEW.addressOn(siblingIds.get(Math.floorMod(copyAttemptCount++, siblingIds.size())));
+        context.heap()
+                .downloads
+                .reserveWhenAvailable(DOWNLOAD_HEAP_BYTES, context.loop(), memory -> startDownload(sibling, memory));
+    }
+
+    private void startDownload(Address sibling, MemoryReservation memory) {
         var target = new CheckpointTransfer.Writer(store.getBlocks());
         CheckpointDownload.start(context.rpc(), sibling, target, CheckpointTransfer.encodePrefix(key), 0, isCopied -> {
+            memory.release();
             isBusy = false;
             if (isCopied && state == State.COPY) {
                 enter(State.RECOVER);
@@ -279,28 +328,27 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         });
     }
 
-    /** Runs the work of the current state. Its outcome is ignored if the state changes meanwhile. */
-    private <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess) {
+    /** Runs the work of the current state, which may have changed by the time of {@code onSuccess}. */
+    private <T> void runBlocking(long heapBytes, Callable<T> work, Consumer<T> onSuccess) {
         State startState = state;
         isBusy = true;
-        context.loop()
-                .runBlocking(
-                        work,
-                        result -> {
-                            isBusy = false;
-                            if (state == startState) {
-                                onSuccess.accept(result);
-                            }
-                        },
-                        cause -> {
-                            isBusy = false;
-                            retryAtNanos = context.loop().nowNanos() + RETRY_DELAY_NANOS;
-                            if (startState == State.REMOVE) {
-                                LOG.warn("Cannot delete {}; the next start of this node will", key, cause);
-                                enter(State.REMOVED);
-                            } else {
-                                onCorruption(cause);
-                            }
-                        });
+        context.runBlocking(
+                context.heap().tasks,
+                heapBytes,
+                work,
+                result -> {
+                    isBusy = false;
+                    onSuccess.accept(result);
+                },
+                cause -> {
+                    isBusy = false;
+                    retryAtNanos = context.loop().nowNanos() + RETRY_DELAY_NANOS;
+                    if (startState == State.REMOVE) {
+                        LOG.warn("Cannot delete {}; the next start of this node will", key, cause);
+                        enter(State.REMOVED);
+                    } else {
+                        onCorruption(cause);
+                    }
+                });
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #getSlot}.
  */
 public final class BlockTable {
-    private static final int INITIAL_CAPACITY = 4;
+    private static final int MIN_CAPACITY = 4;
     /** The CLOCK hand sets this bit of a handle, which is even, and the next access clears it. */
     private static final long UNREFERENCED = 1;
 
@@ -46,7 +46,7 @@ public final class BlockTable {
     /** The handle of the slot array. Its own object keeps it off the cache lines that every write changes. */
     private final PaddedLong slots = new PaddedLong();
 
-    private long[] diskIds = new long[INITIAL_CAPACITY];
+    private long[] diskIds;
     private long indexBytes;
     private int idLimit;
     private int clockHand;
@@ -56,11 +56,13 @@ public final class BlockTable {
     private long dirtyBytes;
     private long replacedCapturedBytes;
 
-    BlockTable(EpochReclaimer reclaimer, Arena.Pool pool) {
+    /** Does not use {@code reclaimer} until it has more than {@code capacity} blocks, so any thread may restore a table. */
+    BlockTable(EpochReclaimer reclaimer, Arena.Pool pool, int capacity) {
         this.pool = pool;
         this.reclaimer = reclaimer;
         this.arena = reclaimer.getArena();
-        slots.set(allocateIndexBlock(INITIAL_CAPACITY * Long.BYTES));
+        diskIds = new long[Math.max(capacity, MIN_CAPACITY)];
+        slots.set(allocateIndexBlock(Math.multiplyExact(diskIds.length, Long.BYTES)));
     }
 
     /** Returns the slot of {@code id} and records the access. Thread-safe. */
@@ -118,7 +120,7 @@ public final class BlockTable {
 
     /** Returns the block if it is evicted. */
     public @Nullable DiskBlock findEvicted(int id) {
-        return id < idLimit && peekSlot(id) < 0 ? new DiskBlock(this, id, -peekSlot(id)) : null;
+        return id < idLimit && peekSlot(id) < 0 && contains(id) ? new DiskBlock(this, id, -peekSlot(id)) : null;
     }
 
     /** Returns the block with its content in memory, if the disk should hold the same bytes. */
@@ -188,9 +190,11 @@ public final class BlockTable {
         dirtyBytes += length;
     }
 
-    /** Removes a resident block. Readers that have already found its id still see its last content. */
+    /** Removes a block. Readers that have already found its id still see its last content. */
     void remove(int id) {
-        retire(id, getHandle(id));
+        if (peekSlot(id) > 0) {
+            retire(id, getHandle(id));
+        }
         dirtyIds.clear(id);
         removedIds.set(id);
         diskIds[id] = 0;
@@ -203,7 +207,7 @@ public final class BlockTable {
 
     /** Makes a block resident, unless it has been loaded or changed since it was read from {@code diskId}. */
     void install(int id, long diskId, byte[] block) {
-        if (id < idLimit && peekSlot(id) == -diskId) {
+        if (hasDiskId(id, diskId) && peekSlot(id) == -diskId) {
             setSlot(id, arena.allocate(pool, block, 0, block.length));
         }
     }

@@ -36,6 +36,12 @@ final class BucketEditor {
         return output.size() - outputUndoStart;
     }
 
+    /** Returns the offset in the source of the row that the last {@link #apply} replaced, or {@link BucketCursor#ABSENT} if it had no field. */
+    int findReplacedRow() {
+        record.position = previousRowStart;
+        return previousRowEnd - previousRowStart > 1 ? record.skipRow() : BucketCursor.ABSENT;
+    }
+
     /** Returns the last cut that changed the source of the last operation. */
     long getLastCut() {
         return record.getLastCut();

@@ -1,21 +1,28 @@
 package io.lockstep.view.table;
 
+import com.google.common.base.Ascii;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlError;
 import io.lockstep.view.memory.EpochReclaimer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
 /** The tables of one replica, and the state that its writer publishes to readers. */
 public final class IndexTables {
-    private static final int FIRST_LOOKUP_INDEX = 3;
+    static final int FIRST_LOOKUP_INDEX = 3;
+    /** An error can quote a value of any size. A wide one is stored as a message of at most this length. */
+    private static final int MAX_ERROR_TEXT_LENGTH = 1024;
 
     /** Handling a request and finding its key cost about as much as encoding this many rows. */
     private static final int ROWS_PER_READ = 20;
@@ -33,16 +40,17 @@ public final class IndexTables {
     private final SortedTable rangeErrors;
     private final SortedTable partitionErrors;
     private final LookupTable[] lookups;
+    private final OverflowTable overflow;
     private final List<VersionedTable> tables;
     private final BlockSource blockSource;
-    private final Set<DiskBlock> missingBlocks = new LinkedHashSet<>();
+    private final WriteQuota quota;
     private final LongAdder readCost = new LongAdder();
     private volatile long publishedCut = -1;
     private volatile Retention retention;
     private volatile boolean mayHaveErrors;
     private volatile Availability availability = Availability.CATCHING_UP;
 
-    /** Restores the tables from {@code manifests}, in the order of {@link #listTables}, with all blocks evicted. */
+    /** Restores the tables from {@code manifests}, in the order of {@link #listTables}, with all blocks evicted. Any thread may call it. */
     public IndexTables(
             IndexLayout layout,
             EpochReclaimer reclaimer,
@@ -51,22 +59,25 @@ public final class IndexTables {
             long oldestCut) {
         this.layout = layout;
         this.blockSource = blockSource;
+        quota = new WriteQuota(blockSource);
+        overflow = new OverflowTable(reclaimer, quota, manifests.getLast());
         spine = new SortedTable(
                 reclaimer,
-                missingBlocks,
+                quota,
                 manifests.get(0),
                 layout.keys().size() == 1 ? SortedTable.ChunkSize.FOR_ROWS : SortedTable.ChunkSize.FOR_PAGES);
-        rangeErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(1), SortedTable.ChunkSize.FOR_PAGES);
-        partitionErrors = new SortedTable(reclaimer, missingBlocks, manifests.get(2), SortedTable.ChunkSize.FOR_PAGES);
+        rangeErrors = new SortedTable(reclaimer, quota, manifests.get(1), SortedTable.ChunkSize.FOR_PAGES);
+        partitionErrors = new SortedTable(reclaimer, quota, manifests.get(2), SortedTable.ChunkSize.FOR_PAGES);
         List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
         lookups = new LookupTable[layout.lookups().size()];
         for (List<Integer> group : LookupTable.groupLookups(layout)) {
-            var table = new LookupTable(reclaimer, missingBlocks, manifests.get(restored.size()), group);
+            var table = new LookupTable(reclaimer, quota, overflow, manifests.get(restored.size()), group);
             restored.add(table);
             for (int index : group) {
                 lookups[index] = table;
             }
         }
+        restored.add(overflow);
         tables = List.copyOf(restored);
         retention = Retention.from(oldestCut);
         setRetention(retention);
@@ -74,7 +85,7 @@ public final class IndexTables {
 
     public static List<TableManifest> createEmptyManifests(IndexLayout layout) {
         return Collections.nCopies(
-                FIRST_LOOKUP_INDEX + LookupTable.groupLookups(layout).size(), TableManifest.createEmpty());
+                FIRST_LOOKUP_INDEX + LookupTable.groupLookups(layout).size() + 1, TableManifest.createEmpty());
     }
 
     public IndexLayout getLayout() {
@@ -97,6 +108,10 @@ public final class IndexTables {
 
     public LookupTable getLookup(int index) {
         return lookups[index];
+    }
+
+    public OverflowTable getOverflow() {
+        return overflow;
     }
 
     public List<VersionedTable> listTables() {
@@ -137,29 +152,43 @@ public final class IndexTables {
 
     /** Returns the evicted blocks that the writer needs. The caller loads them and clears the set. */
     public Set<DiskBlock> getMissingBlocks() {
-        return missingBlocks;
+        return quota.getMissingBlocks();
     }
 
     /** Queues the changes of {@code frame} for {@link #applyPendingChanges}. */
     public void addFrame(Frame frame) {
         ChangeReader change = new ChangeReader(frame.payload());
         while (change.next()) {
-            VersionedTable table = switch (change.channel()) {
-                case ChangeFormat.SPINE_CHANNEL -> spine;
-                case ChangeFormat.ERROR_CHANNEL -> change.keyLength() == 0 ? partitionErrors : rangeErrors;
-                default -> lookups[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL];
-            };
-            table.addPendingChange(change, frame.cut());
+            boolean hasValue = change.channel() < ChangeFormat.FIRST_LOOKUP_CHANNEL || change.weight() > 0;
+            boolean isWide = hasValue && change.valueLength() > OverflowTable.MAX_INLINE_ROW_BYTES;
+            queueChange(isWide ? shortenValue(change, frame.cut()) : change, frame.cut());
         }
     }
 
-    /** Applies the queued changes. Returns false if some must wait for {@link #getMissingBlocks}. */
-    public boolean applyPendingChanges() {
+    /**
+     * Applies the queued changes to about {@code quotaBytes} of blocks, and to as many more for as long as
+     * {@code mayContinue} holds. Returns false if some remain, which may wait for {@link #getMissingBlocks}.
+     */
+    public boolean applyPendingChanges(long quotaBytes, BooleanSupplier mayContinue) {
+        quota.reset(quotaBytes, mayContinue);
         boolean isComplete = true;
         for (VersionedTable table : tables) {
             isComplete &= table.applyPendingChanges();
         }
         return isComplete;
+    }
+
+    /**
+     * Removes expired versions from at most {@code maxBlockCount} blocks of each table, and about {@code quotaBytes} in
+     * all. Returns whether more is due, which may wait for {@link #getMissingBlocks}.
+     */
+    public boolean vacuum(int maxBlockCount, long quotaBytes) {
+        quota.reset(quotaBytes, () -> false);
+        boolean hasMore = false;
+        for (VersionedTable table : tables) {
+            hasMore |= table.vacuum(maxBlockCount);
+        }
+        return hasMore;
     }
 
     /** Makes {@code cut} readable. All its changes have been applied. */
@@ -183,5 +212,48 @@ public final class IndexTables {
             sum += metric.applyAsLong(table.getBlocks());
         }
         return sum;
+    }
+
+    /** See {@link VersionedTable#getMetadataBytes}. */
+    public long getMetadataBytes() {
+        long sum = 0;
+        for (VersionedTable table : tables) {
+            sum += table.getMetadataBytes();
+        }
+        return sum;
+    }
+
+    /** Returns the heap and native memory that the tables need even if all their blocks are evicted. */
+    public long getUnevictableBytes() {
+        return getMetadataBytes() + sumOverBlockTables(BlockTable::getIndexBytes);
+    }
+
+    private void queueChange(ChangeReader change, long cut) {
+        switch (change.channel()) {
+            case ChangeFormat.SPINE_CHANNEL -> spine.queueChange(change, cut);
+            case ChangeFormat.ERROR_CHANNEL ->
+                (change.keyLength() == 0 ? partitionErrors : rangeErrors).queueChange(change, cut);
+            default -> lookups[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL].queueChange(change, cut);
+        }
+    }
+
+    /** Returns {@code change} with a value that is stored inline: a reference to its row, or a truncated error. */
+    private ChangeReader shortenValue(ChangeReader change, long cut) {
+        byte[] value = change.channel() == ChangeFormat.ERROR_CHANNEL
+                ? truncateError(change)
+                : overflow.addReferences(change, cut);
+        byte[] key = Arrays.copyOfRange(change.payload(), change.keyOffset(), change.keyOffset() + change.keyLength());
+        ByteWriter payload = new ByteWriter();
+        ChangeFormat.writeChange(payload, change.channel(), key, value, change.weight());
+        ChangeReader shortened = new ChangeReader(payload.toByteArray());
+        shortened.next();
+        return shortened;
+    }
+
+    private static byte[] truncateError(ChangeReader change) {
+        SqlError error = ChangeFormat.ERROR_CODEC.read(
+                new ByteReader(change.payload(), change.valueOffset(), change.valueLength()));
+        return ChangeFormat.ERROR_CODEC.encode(
+                new SqlError(error.sqlState(), Ascii.truncate(error.message(), MAX_ERROR_TEXT_LENGTH, "...")));
     }
 }

@@ -20,7 +20,7 @@ public final class LookupBatch {
     private static final int COPY_GROWTH_FACTOR = 4;
     private static final int RECENT_KEY_COUNT = 128;
 
-    /** The lookups of several rows stop once the buffer exceeds this size, since each may copy 16 MiB to the heap. */
+    /** The lookups of several rows stop once the buffer exceeds this size, since a hot bucket has a long history. */
     private static final int MAX_BUFFER_BYTES = 1 << 20;
 
     private final BlockAccess access;

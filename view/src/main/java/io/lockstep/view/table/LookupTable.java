@@ -9,9 +9,9 @@ import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +31,7 @@ public final class LookupTable extends VersionedTable {
     final int memberCount;
 
     private final int[] membersByLookupIndex;
+    private final OverflowTable overflow;
     private final BucketEditor editor;
     private final int[] locatedIds = new int[PREFETCH_BATCH_SIZE];
     private List<LookupChange> pendingChanges = new ArrayList<>();
@@ -40,10 +41,12 @@ public final class LookupTable extends VersionedTable {
     /** Restores a table whose members are the lookups {@code lookupIndexes}, ascending. */
     LookupTable(
             EpochReclaimer reclaimer,
-            Set<DiskBlock> missingBlocks,
+            WriteQuota quota,
+            OverflowTable overflow,
             TableManifest manifest,
             List<Integer> lookupIndexes) {
-        super(new BlockTable(reclaimer, Arena.Pool.COMPACT), missingBlocks, manifest.entryCount());
+        super(reclaimer, Arena.Pool.COMPACT, quota, manifest);
+        this.overflow = overflow;
 
         membersByLookupIndex = IntStream.rangeClosed(0, lookupIndexes.getLast())
                 .map(lookupIndexes::indexOf)
@@ -57,6 +60,8 @@ public final class LookupTable extends VersionedTable {
             blocks.add(BucketCursor.createEmptyBucket(), 0, BlockCursor.HEADER_BYTES);
         }
         bucketCount = blocks.getIdLimit();
+        BitSet.valueOf(manifest.vacuumBits()).stream().forEach(this::scheduleVacuum);
+        manifest.pendingChanges().forEach(change -> pendingChanges.add(LookupChange.fromPendingChange(change)));
     }
 
     /** Returns the lookups of each table: those with the same reference columns. A table follows those that it depends on. */
@@ -73,7 +78,14 @@ public final class LookupTable extends VersionedTable {
     @Override
     public Function<long[], TableManifest> captureManifest() {
         long capturedCount = entryCount;
-        return diskIds -> new TableManifest(capturedCount, diskIds, new byte[0]);
+        BitSet vacuumIds = copyVacuumIds();
+        List<LookupChange> changes = List.copyOf(pendingChanges);
+        return diskIds -> new TableManifest(
+                capturedCount,
+                diskIds,
+                new byte[0],
+                vacuumIds.toLongArray(),
+                Lists.transform(changes, LookupChange::toPendingChange));
     }
 
     int getBucketCount() {
@@ -87,8 +99,8 @@ public final class LookupTable extends VersionedTable {
         return bucket - (highBit & ((count - 1 - bucket) >> (Integer.SIZE - 1)));
     }
 
-    @Override
     void queueChange(ChangeReader change, long cut) {
+        recordCut(cut);
         pendingChanges.add(new LookupChange(
                 cut,
                 membersByLookupIndex[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL],
@@ -106,6 +118,8 @@ public final class LookupTable extends VersionedTable {
         }
         List<LookupChange> changes = pendingChanges;
         pendingChanges = new ArrayList<>();
+        // Splits come first, or large buckets would use up every quota and keep growing.
+        splitBuckets();
         Lists.partition(changes, PREFETCH_BATCH_SIZE).forEach(this::applyBatch);
         requestSplitSources();
         finishBatch();
@@ -151,8 +165,19 @@ public final class LookupTable extends VersionedTable {
         boolean prunesLongHistory = ++changeCount % LONG_HISTORY_PRUNE_INTERVAL == 0;
         entryCount += editor.apply(change, retention, prunesLongHistory ? Integer.MAX_VALUE : LONG_HISTORY_BYTES);
         storeBucket(id);
+        if (overflow.getEntryCount() > 0) {
+            removeReplacedReference(change.cut());
+        }
         if (editor.getUndoBytes() > (change.rowLength() == BucketCursor.ABSENT ? 0 : LONG_HISTORY_BYTES)) {
             scheduleVacuum(id);
+        }
+    }
+
+    private void removeReplacedReference(long cut) {
+        byte[] bucket = editor.getSource().array();
+        int offset = editor.findReplacedRow();
+        if (offset != BucketCursor.ABSENT && OverflowTable.isReference(bucket, offset)) {
+            overflow.removeReference(bucket, offset, cut);
         }
     }
 

@@ -14,6 +14,11 @@ public final class RowCursor {
     private static final int MAX_DEPTH = 12;
     private static final int NO_CHUNK = -1;
     private static final int MAX_PREFETCHED_CHUNKS = 3;
+    /** After so many empty chunks the next one is opened anyway, which gives the caller an entry at which to stop. */
+    private static final int MAX_SKIPPED_CHUNKS = 1024;
+    /** Skipping a chunk takes about as long as copying this much. */
+    private static final int SKIP_COST_BYTES = 64;
+
     private static final SearchKey NO_BOUND = SearchKey.of(new byte[0]);
 
     private final BlockAccess access;
@@ -131,11 +136,13 @@ public final class RowCursor {
 
     private boolean openAdjacentChunk() {
         SortedTable source = requireNonNull(table);
+        int skippedCount = 0;
         for (int id = moveToAdjacentChunk(); id != NO_CHUNK && !access.hasMissed(); id = moveToAdjacentChunk()) {
-            if (!hasSkippedRow || !source.emptyChunks.isEmptyAt(id, cut)) {
+            if (!hasSkippedRow || !source.emptyChunks.isEmptyAt(id, cut) || ++skippedCount > MAX_SKIPPED_CHUNKS) {
                 openChunk(id);
                 return true;
             }
+            access.addWork(SKIP_COST_BYTES);
         }
         return false;
     }

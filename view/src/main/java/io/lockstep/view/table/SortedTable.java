@@ -1,5 +1,6 @@
 package io.lockstep.view.table;
 
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -9,8 +10,8 @@ import io.lockstep.view.table.DirectoryNode.Item;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 
 /** A sorted multiset of rows in chunks of consecutive entries; see {@link ChunkCursor}. Any number of rows may share an index key. */
@@ -18,6 +19,11 @@ public final class SortedTable extends VersionedTable {
 
     /** A chunk is vacuumed when more than one in this many of its bytes are dead. Fewer stay until it is full. */
     private static final int DEAD_BYTES_DIVISOR = 4;
+
+    private static final int SHORT_SEPARATOR_BYTES = 128;
+
+    private static final int CHUNK_BYTES_PER_SEPARATOR_BYTE = 8;
+    private static final int MAX_UNSPLIT_BYTES = 512 << 10;
 
     /** Reads and writes fetch whole chunks, so the best size depends on how much is read at once; see journal/view-hot-paths.md. */
     enum ChunkSize {
@@ -48,8 +54,8 @@ public final class SortedTable extends VersionedTable {
     private List<RowChange> pendingChanges = new ArrayList<>();
     private int chunkCount;
 
-    SortedTable(EpochReclaimer reclaimer, Set<DiskBlock> missingBlocks, TableManifest manifest, ChunkSize chunkSize) {
-        super(new BlockTable(reclaimer, chunkSize.pool), missingBlocks, manifest.entryCount());
+    SortedTable(EpochReclaimer reclaimer, WriteQuota quota, TableManifest manifest, ChunkSize chunkSize) {
+        super(reclaimer, chunkSize.pool, quota, manifest);
         maxChunkBytes = chunkSize.maxBytes;
         splitChunkBytes = maxChunkBytes * 7 / 8;
         List<Item> chunks = new ArrayList<>();
@@ -63,20 +69,32 @@ public final class SortedTable extends VersionedTable {
         }
         directory = new Directory(blocks, chunks);
         chunkCount = chunks.size();
+        BitSet.valueOf(manifest.vacuumBits()).stream().forEach(this::scheduleVacuum);
+        manifest.pendingChanges()
+                .forEach(change -> queueChange(change.cut(), change.keyAndRow(), change.keyLength(), change.weight()));
     }
 
     @Override
     public Function<long[], TableManifest> captureManifest() {
         Directory.Snapshot snapshot = directory.takeSnapshot();
         long capturedCount = entryCount;
+        BitSet vacuumIds = copyVacuumIds();
+        List<RowChange> changes = List.copyOf(pendingChanges);
         return diskIds -> {
-            LongArrayList orderedDiskIds = new LongArrayList();
+            LongArrayList orderedDiskIds = new LongArrayList(diskIds.length);
+            BitSet vacuumIndexes = new BitSet();
             ByteWriter separators = new ByteWriter();
             snapshot.forEachChunk(chunk -> {
+                vacuumIndexes.set(orderedDiskIds.size(), vacuumIds.get((int) chunk.value()));
                 orderedDiskIds.add(diskIds[(int) chunk.value()]);
                 separators.writeLengthPrefixed(chunk.getLowerBound());
             });
-            return new TableManifest(capturedCount, orderedDiskIds.toLongArray(), separators.toByteArray());
+            return new TableManifest(
+                    capturedCount,
+                    orderedDiskIds.toLongArray(),
+                    separators.toByteArray(),
+                    vacuumIndexes.toLongArray(),
+                    Lists.transform(changes, RowChange::toPendingChange));
         };
     }
 
@@ -86,12 +104,16 @@ public final class SortedTable extends VersionedTable {
         super.close();
     }
 
-    @Override
     void queueChange(ChangeReader change, long cut) {
         byte[] key = new byte[change.keyLength() + change.valueLength()];
         System.arraycopy(change.payload(), change.keyOffset(), key, 0, change.keyLength());
         System.arraycopy(change.payload(), change.valueOffset(), key, change.keyLength(), change.valueLength());
-        pendingChanges.add(new RowChange(cut, SearchKey.of(key), change.keyLength(), change.weight()));
+        queueChange(cut, key, change.keyLength(), change.weight());
+    }
+
+    private void queueChange(long cut, byte[] key, int indexKeyLength, long weight) {
+        recordCut(cut);
+        pendingChanges.add(new RowChange(cut, SearchKey.of(key), indexKeyLength, weight));
     }
 
     @Override
@@ -228,7 +250,7 @@ public final class SortedTable extends VersionedTable {
         entry.nextEntry();
         while (targetBytes < remainingBytes
                 && entry.entryEnd < source.size()
-                && entry.entryStart - start < maxChunkBytes) {
+                && (entry.entryStart - start < maxChunkBytes || bestCost == Long.MAX_VALUE)) {
             int previousKeyStart = entry.keyStart;
             int previousKeyEnd = entry.keyEnd;
             entry.nextEntry();
@@ -239,12 +261,18 @@ public final class SortedTable extends VersionedTable {
                             entry.bytes, previousKeyStart, previousKeyEnd, entry.bytes, entry.keyStart, entry.keyEnd);
             boolean isAcceptable = distance <= targetBytes / 2 && size + BlockCursor.HEADER_BYTES <= maxChunkBytes;
             long cost = ((long) (isAcceptable ? separatorLength : Integer.MAX_VALUE) << Integer.SIZE) + distance;
-            if (cost < bestCost) {
+            if (cost < bestCost && allowsSeparator(separatorLength, size)) {
                 bestCost = cost;
                 best = new Boundary(entry.entryStart, entry.keyStart, separatorLength);
             }
         }
         return best;
+    }
+
+    /** The directory is never evicted, so a long separator, such as between two versions of a row, needs a large chunk. */
+    private static boolean allowsSeparator(int separatorLength, int chunkBytes) {
+        return separatorLength <= SHORT_SEPARATOR_BYTES
+                || chunkBytes >= Math.min(MAX_UNSPLIT_BYTES, (long) separatorLength * CHUNK_BYTES_PER_SEPARATOR_BYTE);
     }
 
     private int addChunk(ByteWriter source, int from, int to) {

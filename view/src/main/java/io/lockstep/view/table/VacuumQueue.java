@@ -15,6 +15,14 @@ final class VacuumQueue {
         return queuedIds.get(id);
     }
 
+    void addIdsTo(BitSet target) {
+        target.or(queuedIds);
+    }
+
+    long getHeapBytes() {
+        return (long) ids.size() * (Integer.BYTES + Long.BYTES);
+    }
+
     void add(int id, long dueCut) {
         if (!contains(id)) {
             queuedIds.set(id);

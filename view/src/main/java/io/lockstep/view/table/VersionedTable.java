@@ -1,28 +1,29 @@
 package io.lockstep.view.table;
 
-import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.EpochReclaimer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Set;
+import java.util.BitSet;
 import java.util.function.Function;
 
 /** The writer's side of a table: it applies changes to blocks and vacuums them. Subclasses route keys to blocks. */
-public abstract sealed class VersionedTable permits SortedTable, LookupTable {
+public abstract sealed class VersionedTable permits SortedTable, LookupTable, OverflowTable {
     /** How many blocks are located and fetched together, so that the cache misses overlap. */
     static final int PREFETCH_BATCH_SIZE = 32;
 
     /** A node may have thousands of tables, so each keeps only small buffers between batches. */
-    static final int MAX_IDLE_BUFFER_BYTES = 64 << 10;
+    static final int MAX_IDLE_BUFFER_BYTES = 8 << 10;
 
     private static final int MAX_PREFETCH_BYTES = 2048;
+    /** The disk id and the file index. */
+    private static final int HEAP_BYTES_PER_BLOCK = 22;
 
     final BlockTable blocks;
     final StagedBlocks stagedBlocks;
+    final WriteQuota quota;
     Retention retention = Retention.from(0);
     long entryCount;
-
-    private final Set<DiskBlock> missingBlocks;
 
     /** Blocks to vacuum when the horizon passes their last change. */
     private final VacuumQueue recentBlocks = new VacuumQueue();
@@ -36,12 +37,11 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
     @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
     private int prefetchSink;
 
-    /** The table adds the evicted blocks that the writer needs to {@code missingBlocks}. */
-    VersionedTable(BlockTable blocks, Set<DiskBlock> missingBlocks, long entryCount) {
-        this.blocks = blocks;
+    VersionedTable(EpochReclaimer reclaimer, Arena.Pool pool, WriteQuota quota, TableManifest manifest) {
+        this.blocks = new BlockTable(reclaimer, pool, manifest.diskIds().length);
         this.stagedBlocks = new StagedBlocks(blocks);
-        this.missingBlocks = missingBlocks;
-        this.entryCount = entryCount;
+        this.quota = quota;
+        this.entryCount = manifest.entryCount();
     }
 
     /**
@@ -50,12 +50,10 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
      */
     public abstract Function<long[], TableManifest> captureManifest();
 
-    abstract void queueChange(ChangeReader change, long cut);
-
-    /** Changes to different blocks commute, so only those to evicted blocks stay pending. Returns whether none does. */
+    /** Changes to different blocks commute, so those for which {@link #copyBlock} fails stay pending. Returns whether none does. */
     abstract boolean applyPendingChanges();
 
-    /** Drops what has expired from a block, or returns false if it is evicted. */
+    /** Drops what has expired from a block, or returns false if it is evicted or the quota is exhausted. */
     abstract boolean vacuumBlock(int id);
 
     abstract void releaseBuffers();
@@ -69,8 +67,15 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
         return entryCount;
     }
 
+    /** Returns the heap that the table needs even if all its blocks are evicted. */
+    public long getMetadataBytes() {
+        return (long) HEAP_BYTES_PER_BLOCK * blocks.getIdLimit()
+                + recentBlocks.getHeapBytes()
+                + pinnedBlocks.getHeapBytes();
+    }
+
     /** Removes expired versions from at most {@code maxBlockCount} blocks. Returns whether more is due. */
-    public boolean vacuum(int maxBlockCount) {
+    final boolean vacuum(int maxBlockCount) {
         boolean hasMore = vacuumDueBlocks(recentBlocks, retention.horizon(), maxBlockCount);
         return vacuumDueBlocks(pinnedBlocks, retention.getOldestCut(), maxBlockCount) || hasMore;
     }
@@ -80,9 +85,9 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
         blocks.close();
     }
 
-    final void addPendingChange(ChangeReader change, long cut) {
-        newestCut = cut;
-        queueChange(change, cut);
+    /** Precedes each change at {@code cut}. */
+    final void recordCut(long cut) {
+        newestCut = Math.max(newestCut, cut);
     }
 
     final void prefetchBlocks(int[] ids, int from, int to) {
@@ -97,15 +102,23 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
         prefetchSink += sum;
     }
 
-    /** Replaces the content of {@code target} by a block, or requests the block and returns false if it is evicted. */
+    /**
+     * Replaces the content of {@code target} by a block. Returns false if the quota is exhausted, or if the block is
+     * evicted, in which case it requests the block.
+     */
     final boolean copyBlock(int id, ByteWriter target) {
+        if (quota.isExhausted()) {
+            return false;
+        }
         stagedBlocks.publishIfStaged(id);
         target.reset();
         DiskBlock evicted = blocks.copyResident(id, target);
         if (evicted != null) {
-            missingBlocks.add(evicted);
+            quota.requestBlock(evicted);
+            return false;
         }
-        return evicted == null;
+        quota.consume(target.size());
+        return true;
     }
 
     final void finishBatch() {
@@ -115,6 +128,14 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
 
     final boolean isVacuumScheduled(int id) {
         return recentBlocks.contains(id) || pinnedBlocks.contains(id);
+    }
+
+    /** Returns a copy of the ids for which {@link #isVacuumScheduled} holds. */
+    final BitSet copyVacuumIds() {
+        BitSet ids = new BitSet();
+        recentBlocks.addIdsTo(ids);
+        pinnedBlocks.addIdsTo(ids);
+        return ids;
     }
 
     /** Vacuums a block once the changes so far have expired. */
@@ -127,24 +148,23 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable {
         pinnedBlocks.add(id, retention.horizon());
     }
 
-    /** Returns whether another call could make progress at once. Evicted blocks stay at the head of the queue. */
+    /** Returns whether more is due. The blocks that must wait stay at the head of the queue. */
     private boolean vacuumDueBlocks(VacuumQueue queue, long cut, int maxBlockCount) {
         if (!queue.isDue(cut)) {
             return false;
         }
         IntArrayList ids = queue.takeDueIds(cut, maxBlockCount);
         ids.removeIf(id -> !blocks.contains(id));
-        boolean isComplete = true;
+
         for (int i = 0; i < ids.size(); i++) {
             if (i % PREFETCH_BATCH_SIZE == 0) {
                 prefetchBlocks(ids.elements(), i, Math.min(ids.size(), i + PREFETCH_BATCH_SIZE));
             }
             if (!vacuumBlock(ids.getInt(i))) {
                 queue.addFirst(ids.getInt(i), cut);
-                isComplete = false;
             }
         }
         finishBatch();
-        return isComplete && queue.isDue(cut);
+        return queue.isDue(cut);
     }
 }

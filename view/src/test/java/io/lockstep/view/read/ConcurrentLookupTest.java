@@ -31,7 +31,7 @@ class ConcurrentLookupTest {
                 Future<?> writer = executor.submit(() -> LongStream.rangeClosed(1, KEY_COUNT)
                         .forEach(cut -> replica.applyChange(
                                 cut, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(cut), ROW, 1)));
-                var access = new BlockAccess(replica.arena, false);
+                var access = new BlockAccess(replica.arena, false, Long.MAX_VALUE);
                 do {
                     assertThat(countMissingKeys(replica.tables, access)).isZero();
                 } while (!writer.isDone());
@@ -46,7 +46,7 @@ class ConcurrentLookupTest {
         long cut = tables.getPublishedCut();
         int missingCount = 0;
         for (long key = 1; key <= cut; key++) {
-            access.reset(_ -> null);
+            access.reset(tables.getBlockSource(), 1);
             lookups.clearKeys();
             lookups.addKey(new Object[] {key});
             int noRow = access.appendBytes(new byte[1]);

@@ -49,10 +49,10 @@ class PageScannerTest {
     private static final ReadShape FIRST_COLUMN = new ReadShape(0, List.of(0), new RowEncoding.StoredRows());
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void matchesModelAtRecentAndPinnedCuts(long seed) {
+    @CsvSource({"1,false", "2,false", "3,false", "4,false", "5,false", "6,false", "1,true"})
+    void matchesModelAtRecentAndPinnedCuts(long seed, boolean hasWideRows) {
         Random random = new Random(seed);
-        var model = new ViewModel(seed);
+        var model = new ViewModel(seed, hasWideRows);
         var replica = new TestTables(ViewModel.LAYOUT);
         long pinnedCut = 40;
         for (long cut = ViewModel.START_CUT; cut <= 160; cut++) {
@@ -75,9 +75,10 @@ class PageScannerTest {
                 .isNull();
     }
 
-    @Test
-    void releasesMemoryOfDeletedRows() {
-        var model = new ViewModel(1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesMemoryOfDeletedRows(boolean hasWideRows) {
+        var model = new ViewModel(1, hasWideRows);
         var replica = new TestTables(ViewModel.LAYOUT);
         replica.applyCut(model.advanceCut(20_000, 1));
         long fullBytes = replica.arena.getAllocatedBytes();
@@ -85,6 +86,7 @@ class PageScannerTest {
         replica.checkpointAndEvict();
         replica.advanceRetention(model.getLatestCut());
         assertThat(replica.tables.getSpine().getEntryCount()).isZero();
+        assertThat(replica.tables.getOverflow().getEntryCount()).isZero();
         long indexBytes = replica.tables.sumOverBlockTables(BlockTable::getIndexBytes);
         assertThat(replica.arena.getAllocatedBytes() - indexBytes).isLessThan(fullBytes / 100);
     }
@@ -235,14 +237,14 @@ class PageScannerTest {
             byte[] lookupRow = RowCodec.encode(new Object[] {texts.getLast()});
             replica.applyChange(1, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(key), lookupRow, 1);
         }
-        var access = new BlockAccess(replica.arena, false);
+        var access = new BlockAccess(replica.arena, false, GuardedReader.DEFAULT_MEMORY_BYTES);
         var scanner = new PageScanner(access, TuningConfig.DEFAULT.viewPageEntries());
         var program =
                 new ReadProgram(replica.tables.getLayout(), new ReadShape(0, List.of(1), new RowEncoding.StoredRows()));
         var output = new ByteWriter();
 
         for (ReadRequest next = new ReadRequest(0, new byte[0], null, isReverse, 5, 90, 1, true); next != null; ) {
-            access.reset(_ -> null);
+            access.reset(replica, program.memoryPerRowByte);
             next = scanner.scan(program, replica.tables, next, 1, output).next();
             assertThat(access.getBytes().length).isLessThan(6 << 20);
         }

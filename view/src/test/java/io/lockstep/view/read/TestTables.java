@@ -13,6 +13,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.ViewModel;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.table.BlockSource;
 import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
@@ -28,7 +29,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tables with a writer's operations and an in-memory block store, without an event loop. */
-final class TestTables {
+final class TestTables implements BlockSource {
+    private static final int QUOTA_BYTES = 64 << 10;
+
     final Arena arena;
     final EpochReclaimer reclaimer;
     final IndexTables tables;
@@ -42,8 +45,18 @@ final class TestTables {
     TestTables(IndexLayout layout, EpochReclaimer reclaimer) {
         this.reclaimer = reclaimer;
         arena = reclaimer.getArena();
-        tables = new IndexTables(
-                layout, reclaimer, storedBlocks::get, IndexTables.createEmptyManifests(layout), ViewModel.START_CUT);
+        tables =
+                new IndexTables(layout, reclaimer, this, IndexTables.createEmptyManifests(layout), ViewModel.START_CUT);
+    }
+
+    @Override
+    public byte @Nullable [] readBlock(long diskId) {
+        return storedBlocks.get(diskId);
+    }
+
+    @Override
+    public int getBlockLength(long diskId) {
+        return storedBlocks.getOrDefault(diskId, new byte[0]).length;
     }
 
     void applyCut(List<Frame> frames) {
@@ -68,7 +81,7 @@ final class TestTables {
 
     private void applyFrames(List<Frame> frames) {
         frames.forEach(tables::addFrame);
-        while (!tables.applyPendingChanges()) {
+        while (!tables.applyPendingChanges(QUOTA_BYTES, () -> false)) {
             loadMissingBlocks();
         }
     }
@@ -81,10 +94,9 @@ final class TestTables {
 
     void advanceRetention(long horizon, long... pinnedCuts) {
         tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts));
-        do {
+        while (tables.vacuum(128, QUOTA_BYTES)) {
             loadMissingBlocks();
-            tables.listTables().forEach(table -> table.vacuum(Integer.MAX_VALUE));
-        } while (!tables.getMissingBlocks().isEmpty());
+        }
         reclaimer.reclaim();
     }
 
@@ -106,7 +118,7 @@ final class TestTables {
     byte @Nullable [] read(ReadShape shape, ReadRequest request) {
         ByteWriter output = new ByteWriter();
         ReadProgram program = new ReadProgram(tables.getLayout(), shape);
-        try (var reader = new GuardedReader(reclaimer, true, TuningConfig.DEFAULT)) {
+        try (var reader = new GuardedReader(reclaimer, true, Long.MAX_VALUE, TuningConfig.DEFAULT)) {
             for (ReadRequest next = request; next != null; ) {
                 Page page = reader.read(program, tables, next, next.cut(), output);
                 if (page == null) {

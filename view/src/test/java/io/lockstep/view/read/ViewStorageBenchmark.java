@@ -43,7 +43,8 @@ final class ViewStorageBenchmark {
     private record PageType(String name, IndexTables tables, ReadProgram program, LongSupplier keys, int countPerCut) {}
 
     private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(32 << 20, Long.MAX_VALUE));
-    private final GuardedReader reader = new GuardedReader(reclaimer, false, TuningConfig.DEFAULT);
+    private final GuardedReader reader =
+            new GuardedReader(reclaimer, false, GuardedReader.DEFAULT_MEMORY_BYTES, TuningConfig.DEFAULT);
     private final ByteWriter output = new ByteWriter();
     private final Map<String, Double> roundMicros = new LinkedHashMap<>();
     private final MarketplaceViews views;

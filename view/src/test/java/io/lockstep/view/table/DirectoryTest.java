@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
     private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE));
-    private final BlockTable blocks = new BlockTable(reclaimer, Arena.Pool.BULK);
+    private final BlockTable blocks = new BlockTable(reclaimer, Arena.Pool.BULK, 0);
     private final Directory directory = new Directory(blocks, List.of(Item.of(new byte[0], 0)));
     private final NavigableMap<byte[], Long> idsByBound = new TreeMap<>(Arrays::compareUnsigned);
     private final Random random = new Random(1);

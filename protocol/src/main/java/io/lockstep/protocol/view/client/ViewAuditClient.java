@@ -1,5 +1,6 @@
 package io.lockstep.protocol.view.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
@@ -36,6 +37,8 @@ public final class ViewAuditClient {
     private static final long REPLICA_WAIT_NANOS = SECONDS.toNanos(1);
     private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
     private static final int MAX_ATTEMPTS = 5;
+    private static final int MAX_OVERLOADED_ATTEMPTS = 200;
+    private static final long OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
     private final RpcEndpoint rpc;
     private final EventLoop loop;
@@ -169,13 +172,14 @@ public final class ViewAuditClient {
                         encoding));
     }
 
-    /** One request, repeated while it times out or the replica has not reached the cut. */
+    /** One request, repeated while it times out, or the replica has not reached the cut or lacks memory. */
     private final class Call {
         private final ReplicaId replica;
         private final ViewMessage request;
         private final Consumer<Message> onSuccess;
         private final Consumer<SqlError> onError;
         private int attemptCount;
+        private int overloadCount;
 
         Call(ReplicaId replica, ViewMessage request, Consumer<Message> onSuccess, Consumer<SqlError> onError) {
             this.replica = replica;
@@ -196,6 +200,12 @@ public final class ViewAuditClient {
         private void onResponse(Message response) {
             switch (response) {
                 case ViewMessage.Failed(SqlError error) -> onError.accept(error);
+                case ViewMessage.Declined(Reason reason)
+                when reason == Reason.OVERLOADED && overloadCount < MAX_OVERLOADED_ATTEMPTS -> {
+                    overloadCount++;
+                    attemptCount--;
+                    loop.schedule(OVERLOAD_DELAY_NANOS, this::send);
+                }
                 case ViewMessage.Declined(Reason reason) -> onDeclined(reason, reason == Reason.BEHIND);
                 default -> onSuccess.accept(response);
             }
