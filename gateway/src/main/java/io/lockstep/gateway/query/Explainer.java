@@ -40,7 +40,7 @@ public final class Explainer {
     }
 
     private List<String> explainQuery(Plan plan) {
-        boolean isKeyedRead = new PreparedQuery(catalog, plan, false).isKeyedRead(session);
+        boolean isKeyedRead = new PreparedQuery(catalog, plan).isKeyedRead(session);
         return PlanPrinter.print(plan, query -> describeScan(query, isKeyedRead));
     }
 

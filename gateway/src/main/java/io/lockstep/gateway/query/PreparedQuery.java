@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedQuery {
     private final Catalog catalog;
     private final Plan plan;
-    private final boolean requiresLatest;
     private final boolean scansAllShards;
     private final List<Plan.Scan> storedScans;
     private final @Nullable ScanQuery wholeQuery;
@@ -62,8 +60,7 @@ public final class PreparedQuery {
      */
     private final Evaluator @Nullable [] singleRowOutputs;
 
-    /** Prepares {@code boundPlan}. If {@code readsLatestTables}, its table scans reflect the writes acknowledged to anyone. */
-    public PreparedQuery(Catalog catalog, Plan boundPlan, boolean readsLatestTables) {
+    public PreparedQuery(Catalog catalog, Plan boundPlan) {
         this.catalog = catalog;
         this.plan = ExtremeRewriter.rewrite(boundPlan);
         storedScans = Plans.getScans(plan).stream()
@@ -77,9 +74,8 @@ public final class PreparedQuery {
         });
         scansAllShards =
                 storedScans.stream().filter(Plan.TableScan.class::isInstance).count() > keyedPaths.size();
-        requiresLatest = readsLatestTables && scansAllShards;
         boolean scansOnce = storedScans.size() == 1
-                && !containsExpression(
+                && !Plans.containsExpression(
                         plan,
                         node -> node instanceof Expression.Subquery subquery
                                 && !subquery.arguments().isEmpty());
@@ -87,10 +83,10 @@ public final class PreparedQuery {
         keyedRead = candidate != null && candidate.scanCount() == storedScans.size() ? candidate : null;
         needsSnapshot = !scansOnce || storedScans.getFirst() instanceof Plan.TableScan;
         hasSideEffects =
-                containsExpression(plan, node -> Expressions.usesSession(node) && Expressions.isVolatile(node));
+                Plans.containsExpression(plan, node -> Expressions.usesSession(node) && Expressions.isVolatile(node));
         singleRowOutputs = plan instanceof Plan.Project(Plan input, List<Expression> expressions)
                         && input.equals(Plans.SINGLE_ROW)
-                        && !containsExpression(plan, Expression.Subquery.class::isInstance)
+                        && !Plans.containsExpression(plan, Expression.Subquery.class::isInstance)
                 ? ExpressionCompiler.compileAll(expressions)
                 : null;
     }
@@ -144,7 +140,9 @@ public final class PreparedQuery {
             return keyedRows;
         }
         transaction.isolation().recordReadWithoutLock();
-        boolean isLatest = requiresLatest || session.settings().readsLatest();
+        // A table read finds every acknowledged write. If it names its keys, only their shards are asked for their
+        // positions.
+        boolean isLatest = scansAllShards || session.settings().readsLatest();
         if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
             return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, Map.of()));
         }
@@ -230,11 +228,5 @@ public final class PreparedQuery {
                 keyedPaths.add(path);
             }
         }
-    }
-
-    private static boolean containsExpression(Plan root, Predicate<Expression> predicate) {
-        List<Expression> expressions = new ArrayList<>();
-        Plans.forEachNode(root, node -> expressions.addAll(Plans.getExpressions(node)));
-        return expressions.stream().anyMatch(expression -> Expressions.anyMatch(expression, predicate));
     }
 }

@@ -61,8 +61,7 @@ public final class ShardCall {
                 .awaitWritableCatalog(catalogVersion, requireNonNull(replanner))
                 .thenAccept(catalog -> {
                     catalogVersion = catalog.version();
-                    statement = new ShardStatement(
-                            requireNonNull(replanner).replan(catalog), statement.parameters(), statement.rows());
+                    statement = statement.withPlan(requireNonNull(replanner).replan(catalog));
                 });
     }
 

@@ -104,7 +104,7 @@ final class AdminCommands {
 
     private static CompletableFuture<Void> checkRows(Session session, Command.RowCheck check) {
         Plan firstViolation = new Plan.Limit(check.violations(), new Expression.Literal(1L, SqlType.BIGINT), null);
-        return new PreparedQuery(session.lane().cluster().metadata().catalog(), firstViolation, true)
+        return new PreparedQuery(session.lane().cluster().metadata().catalog(), firstViolation)
                 .collectRows(session, new Object[0])
                 .thenAccept(rows -> {
                     if (!rows.isEmpty()) {

@@ -56,7 +56,7 @@ final class CompiledStatement {
         this.rebinder = rebinder;
         this.requiredPrivilege = getRequiredPrivilege(bound.command());
         Command.Query queryCommand = findQuery(bound.command());
-        this.query = queryCommand == null ? null : new PreparedQuery(catalog, queryCommand.plan(), false);
+        this.query = queryCommand == null ? null : new PreparedQuery(catalog, queryCommand.plan());
         this.pageRead = query != null && bound.command() instanceof Command.Query ? query.createPageRead() : null;
     }
 

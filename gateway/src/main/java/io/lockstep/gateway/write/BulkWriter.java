@@ -42,13 +42,16 @@ final class BulkWriter {
     private final List<Batch> queue = new ArrayList<>();
     private final BitSet busyShards = new BitSet();
     private final BatchWindow window;
+    private final long maxRunBytes;
     private ShardPlan plan;
     private long catalogVersion;
     private long committedRowCount;
     private @Nullable SqlError error;
     private CompletableFuture<Void> nextReply = new CompletableFuture<>();
 
-    BulkWriter(Session session, PreparedWrite write, Object[] parameters) {
+    /** Consecutive rows of one shard key value stay in one batch until it has {@code maxRunBytes}. */
+    BulkWriter(Session session, PreparedWrite write, Object[] parameters, long maxRunBytes) {
+        this.maxRunBytes = maxRunBytes;
         this.session = session;
         this.write = write;
         this.parameters = parameters;
@@ -67,15 +70,16 @@ final class BulkWriter {
     CompletableFuture<Void> addRow(byte[] shardKey, Object[] row) {
         int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
         ParameterBatch batch = openBatches[shardId];
-        if (batch == null) {
-            batch = new ParameterBatch();
-            openBatches[shardId] = batch;
-        }
-        batch.add(shardKey, row);
-        if (batch.sizeBytes() < session.lane().resources().tuning().bulkBatchBytes()) {
+        if (batch != null
+                && (batch.sizeBytes() < session.lane().resources().tuning().bulkBatchBytes()
+                        || (batch.sizeBytes() < maxRunBytes && batch.endsWithKey(shardKey)))) {
+            batch.add(shardKey, row);
             return Futures.DONE;
         }
         sealBatch(shardId);
+        ParameterBatch nextBatch = new ParameterBatch();
+        nextBatch.add(shardKey, row);
+        openBatches[shardId] = nextBatch;
         return awaitRepliesWhile(() -> queue.size() >= MAX_QUEUED_BATCHES);
     }
 

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.StatementContext;
@@ -16,6 +18,7 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
@@ -32,9 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedWrite implements ShardCall.Replanner {
     private static final Object[] NO_ROW = {};
 
-    /** Stores one computed parameter into {@code context.parameters()[index]}. */
+    /** Stores the computed parameters into the last elements of {@code context.parameters()}. */
     private interface ParameterComputation {
-        CompletableFuture<Void> compute(StatementContext context, int index);
+        CompletableFuture<Void> compute(StatementContext context);
     }
 
     private final Command.Write command;
@@ -43,8 +46,11 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final long catalogVersion;
     private final ShardPlan shardPlan;
     private final Evaluator shardKey;
-    private final List<ParameterComputation> computations;
+    private final @Nullable ParameterComputation computation;
     private final @Nullable PreparedQuery source;
+    private final boolean mayChangeImmutableKey;
+    private final @Nullable PreparedQuery firstKeyChange;
+    private final boolean hasDependentRows;
     /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
     private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
 
@@ -56,12 +62,16 @@ public final class PreparedWrite implements ShardCall.Replanner {
         catalogVersion = catalog.version();
         shardPlan = ShardPlan.ofWrite(catalog, command.plan());
         shardKey = ExpressionCompiler.compile(command.plan().shardKey());
-        computations = command.computedParameters().stream()
-                .map(expression -> compileParameter(catalog, expression))
-                .toList();
-        // A write makes what it has read permanent, so it must find all acknowledged rows, not only those that its
-        // session has seen.
-        source = command.source() == null ? null : new PreparedQuery(catalog, command.source(), true);
+        computation = command.computedParameters().isEmpty()
+                ? null
+                : compileParameters(catalog, command.computedParameters());
+        source = command.source() == null ? null : new PreparedQuery(catalog, command.source());
+        mayChangeImmutableKey = command.plan()
+                .mayChangeColumns(table, ImmutableKey.of(catalog, table).columns());
+        firstKeyChange = command.keyChangeCheck() == null
+                ? null
+                : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
+        hasDependentRows = source != null && changesParentKeys(catalog, table, command.plan());
         shardKeyUpdateFactory =
                 command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
                         ? parameterCount -> new ShardKeyUpdate(catalog, update, parameterCount)
@@ -75,16 +85,21 @@ public final class PreparedWrite implements ShardCall.Replanner {
             return source.open(session, parameters)
                     .thenCompose(rows -> new RowStreamWriter(session, this, parameters).writeAll(rows));
         }
-        Object[] allParameters = computations.isEmpty() ? parameters : extendParameters(parameters, NO_ROW);
+        Object[] allParameters = computation == null ? parameters : extendParameters(parameters, NO_ROW);
         if (shardKeyUpdateFactory != null && session.settings().isPerKey()) {
             ShardKeyUpdate update = shardKeyUpdateFactory.apply(allParameters.length);
             return computeParameters(session, allParameters).thenCompose(_ -> update.execute(session, allParameters));
         }
-        return computeParameters(session, allParameters).thenApply(_ -> {
-            ShardCall call = createCall(allParameters, null);
-            session.transaction().enqueue(evaluateShardKey(session, allParameters), call);
-            return new WriteOutcome(List.of(call), 0);
-        });
+        CompletableFuture<WriteOutcome> queued = computeParameters(session, allParameters)
+                .thenApply(_ -> {
+                    ShardCall call = createCall(allParameters);
+                    session.transaction().enqueue(evaluateShardKey(session, allParameters), call);
+                    return new WriteOutcome(List.of(call), 0);
+                });
+        // A refusal must precede the commit of the transaction's other keys.
+        return mayChangeImmutableKey && session.settings().isPerKey()
+                ? queued.thenCompose(outcome -> session.transaction().flush().thenApply(_ -> outcome))
+                : queued;
     }
 
     @Override
@@ -124,19 +139,19 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     /** Returns the statement's parameters, then {@code sourceRow}, then a slot for each computed parameter. */
     Object[] extendParameters(Object[] parameters, Object[] sourceRow) {
-        Object[] allParameters = Arrays.copyOf(parameters, parameters.length + sourceRow.length + computations.size());
+        Object[] allParameters = Arrays.copyOf(
+                parameters,
+                parameters.length
+                        + sourceRow.length
+                        + command.computedParameters().size());
         System.arraycopy(sourceRow, 0, allParameters, parameters.length, sourceRow.length);
         return allParameters;
     }
 
     CompletableFuture<Void> computeParameters(Session session, Object[] allParameters) {
-        CompletableFuture<Void> result = Futures.DONE;
-        for (int i = 0; i < computations.size(); i++) {
-            ParameterComputation computation = computations.get(i);
-            int index = allParameters.length - computations.size() + i;
-            result = result.thenCompose(_ -> computation.compute(new StatementContext(session, allParameters), index));
-        }
-        return result;
+        return computation == null
+                ? Futures.DONE
+                : Futures.call(() -> computation.compute(new StatementContext(session, allParameters)));
     }
 
     ByteKey evaluateShardKey(Session session, Object[] allParameters) {
@@ -144,8 +159,47 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 KeyCodec.encodeValue(shardKey.evaluate(NO_ROW, new StatementContext(session, allParameters))));
     }
 
-    ShardCall createCall(Object[] parameters, byte @Nullable [] packedRows) {
-        return ShardCall.ofWrite(new ShardStatement(shardPlan, parameters, packedRows), catalogVersion, this);
+    ShardCall createCall(Object[] allParameters) {
+        return ShardCall.ofWrite(new ShardStatement(shardPlan, allParameters), catalogVersion, this);
+    }
+
+    ShardCall createRowsCall(Object[] parameters, byte[] packedRows, boolean isPartial) {
+        return ShardCall.ofWrite(
+                new ShardStatement(shardPlan, parameters, packedRows, isPartial), catalogVersion, this);
+    }
+
+    /** Returns whether a shard may refuse the statement because it changes an {@link ImmutableKey}. */
+    boolean mayChangeImmutableKey() {
+        return mayChangeImmutableKey;
+    }
+
+    /** Returns whether {@link #checkKeyChanges} predicts that refusal. */
+    boolean canCheckKeyChanges() {
+        return !mayChangeImmutableKey || firstKeyChange != null;
+    }
+
+    CompletableFuture<Void> checkKeyChanges(Session session, Object[] parameters) {
+        return firstKeyChange == null
+                ? Futures.DONE
+                : firstKeyChange.collectRows(session, parameters).thenAccept(rows -> {
+                    if (!rows.isEmpty()) {
+                        throw new SqlException(
+                                requireNonNull(command.keyChangeCheck()).error());
+                    }
+                });
+    }
+
+    /** Returns whether a foreign key can make the outcome for one source row depend on another under its shard key. */
+    boolean hasDependentRows() {
+        return hasDependentRows;
+    }
+
+    private static boolean changesParentKeys(Catalog catalog, Table table, WritePlan plan) {
+        boolean removesKeys = plan instanceof WritePlan.Delete || plan.mayChangeColumns(table, table.primaryKey());
+        return catalog.tables().stream()
+                .filter(child -> removesKeys || (plan instanceof WritePlan.Insert && child.id() == table.id()))
+                .flatMap(child -> child.foreignKeys().stream().filter(key -> key.isLocal(child)))
+                .anyMatch(key -> key.parentTableId() == table.id());
     }
 
     /** Lists what the gateway has already relied on by the time that a shard rejects the plan. */
@@ -157,16 +211,24 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 write.plan().returning().stream().map(Expression::type).toList());
     }
 
-    private static ParameterComputation compileParameter(Catalog catalog, Expression expression) {
-        if (Expressions.containsSubquery(expression)) {
-            PreparedQuery query =
-                    new PreparedQuery(catalog, new Plan.Project(Plans.SINGLE_ROW, List.of(expression)), true);
-            return (context, index) -> query.collectRows(context.session(), context.parameters())
-                    .thenAccept(rows -> context.parameters()[index] = rows.getFirst()[0]);
+    /** All subqueries are part of one query, so that they read at one snapshot. */
+    private static ParameterComputation compileParameters(Catalog catalog, List<Expression> expressions) {
+        if (expressions.stream().anyMatch(Expressions::containsSubquery)) {
+            PreparedQuery query = new PreparedQuery(catalog, new Plan.Project(Plans.SINGLE_ROW, expressions));
+            return context -> query.collectRows(context.session(), context.parameters())
+                    .thenAccept(rows -> System.arraycopy(
+                            rows.getFirst(),
+                            0,
+                            context.parameters(),
+                            context.parameters().length - expressions.size(),
+                            expressions.size()));
         }
-        Evaluator evaluator = ExpressionCompiler.compile(expression);
-        return (context, index) -> context.runRestartable(() -> {
-            context.parameters()[index] = evaluator.evaluate(NO_ROW, context);
+        Evaluator[] evaluators = ExpressionCompiler.compileAll(expressions);
+        return context -> context.runRestartable(() -> {
+            int firstIndex = context.parameters().length - evaluators.length;
+            for (int i = 0; i < evaluators.length; i++) {
+                context.parameters()[firstIndex + i] = evaluators[i].evaluate(NO_ROW, context);
+            }
             return Futures.DONE;
         });
     }

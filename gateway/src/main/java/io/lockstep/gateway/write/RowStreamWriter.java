@@ -8,12 +8,18 @@ import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +40,15 @@ final class RowStreamWriter {
     private final int maxBufferedRows;
     private final List<KeyedRow> buffer = new ArrayList<>();
     private final List<ShardCall> calls = new ArrayList<>();
+    /** The shard key values whose last call left the statement open. */
+    private @Nullable Set<ByteKey> openKeys;
+
     private final @Nullable UpsertKeys upsertKeys;
+    /** Whether the rows of one shard key value affect each other, so that a bulk write must not divide them. */
+    private final boolean keepsKeysWhole;
+    /** Whether an upsert has duplicates that only a shard can accept or refuse, so that it cannot be a bulk write. */
+    private boolean hasUncheckedDuplicates;
+
     private long bufferedBytes;
     private @Nullable BulkWriter bulkWriter;
 
@@ -42,8 +56,9 @@ final class RowStreamWriter {
         this.session = session;
         this.write = write;
         this.parameters = parameters;
-        this.upsertKeys = write.createUpsertKeys();
-        this.allowsBulk = session.settings().isPerKey() && !write.returnsRows();
+        this.upsertKeys = session.settings().isPerKey() ? write.createUpsertKeys() : null;
+        this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
+        this.allowsBulk = session.settings().isPerKey() && !write.returnsRows() && write.canCheckKeyChanges();
         TuningConfig tuning = session.lane().resources().tuning();
         this.maxBufferedRows = allowsBulk && !session.transaction().isInBlock()
                 ? tuning.autocommitBufferRows()
@@ -68,8 +83,9 @@ final class RowStreamWriter {
     CompletableFuture<WriteOutcome> finish() {
         BulkWriter bulk = bulkWriter;
         if (bulk == null) {
-            enqueueBuffer();
-            return CompletableFuture.completedFuture(new WriteOutcome(calls, 0));
+            return canStartBulkWrite() && buffer.size() >= maxBufferedRows
+                    ? startBulkWrite().thenCompose(_ -> finish())
+                    : finishInTransaction();
         }
         return bulk.finish().thenCompose(_ -> session.token().awaitVisibility()).thenApply(_ -> {
             session.transaction().recordEarlyCommit();
@@ -85,8 +101,11 @@ final class RowStreamWriter {
     }
 
     private CompletableFuture<Void> routeRow(Object[] allParameters) {
-        if (upsertKeys != null) {
-            upsertKeys.addKey(new StatementContext(session, allParameters));
+        if (upsertKeys != null && upsertKeys.addKey(new StatementContext(session, allParameters))) {
+            if (bulkWriter != null || upsertKeys.isDuplicateAlwaysError()) {
+                throw new SqlException(WritePlan.OnConflict.DUPLICATE_ROW);
+            }
+            hasUncheckedDuplicates = true;
         }
         ByteKey shardKey = write.evaluateShardKey(session, allParameters);
         Object[] values = parameters.length == 0
@@ -97,20 +116,32 @@ final class RowStreamWriter {
         }
         buffer.add(new KeyedRow(shardKey, values));
         bufferedBytes += ShardStatement.estimateBytes(values);
-        if (buffer.size() < maxBufferedRows && bufferedBytes < BUFFER_BYTES) {
+        if (bufferedBytes < BUFFER_BYTES
+                && (buffer.size() < maxBufferedRows || (keepsKeysWhole && canStartBulkWrite()))) {
             return Futures.DONE;
         }
-        if (allowsBulk) {
+        if (canStartBulkWrite()) {
             return startBulkWrite();
         }
-        enqueueBuffer();
+        enqueueBuffer(false);
         return session.transaction().flush();
+    }
+
+    private boolean canStartBulkWrite() {
+        return allowsBulk && !hasUncheckedDuplicates;
     }
 
     private CompletableFuture<Void> startBulkWrite() {
         session.transaction().isolation().checkSecondKey();
+        return write.checkKeyChanges(session, parameters).thenCompose(_ -> moveBufferToBulkWriter());
+    }
+
+    private CompletableFuture<Void> moveBufferToBulkWriter() {
         session.recordProgress();
-        BulkWriter bulk = new BulkWriter(session, write, parameters);
+        if (keepsKeysWhole) {
+            buffer.sort(Comparator.comparing(row -> row.shardKey.bytes(), Arrays::compareUnsigned));
+        }
+        BulkWriter bulk = new BulkWriter(session, write, parameters, keepsKeysWhole ? BUFFER_BYTES : 0);
         bulkWriter = bulk;
         // The batches would otherwise wait for the transaction's own locks.
         return session.transaction()
@@ -120,20 +151,43 @@ final class RowStreamWriter {
                 .thenRun(buffer::clear);
     }
 
+    private CompletableFuture<WriteOutcome> finishInTransaction() {
+        enqueueBuffer(true);
+        if (openKeys != null) {
+            List.copyOf(openKeys).forEach(key -> enqueueCall(key, new byte[0], false));
+        }
+        WriteOutcome outcome = new WriteOutcome(calls, 0);
+        // The keys commit separately, so a refusal by one shard must precede all commits.
+        return session.settings().isPerKey() && (write.mayChangeImmutableKey() || keepsKeysWhole)
+                ? session.transaction().flush().thenApply(_ -> outcome)
+                : CompletableFuture.completedFuture(outcome);
+    }
+
     /** Makes one call of each run of equal keys, which keeps RETURNING rows in the order of the source. */
-    private void enqueueBuffer() {
+    private void enqueueBuffer(boolean hasLastRow) {
         session.recordProgress();
         ByteWriter packedRows = new ByteWriter();
         for (int i = 0; i < buffer.size(); i++) {
             KeyedRow row = buffer.get(i);
             PackedRows.append(packedRows, row.values);
-            if (i + 1 == buffer.size() || !buffer.get(i + 1).shardKey.equals(row.shardKey)) {
-                calls.add(write.createCall(parameters, packedRows.toByteArray()));
-                session.transaction().enqueue(row.shardKey, calls.getLast());
+            boolean endsBuffer = i + 1 == buffer.size();
+            if (endsBuffer || !buffer.get(i + 1).shardKey.equals(row.shardKey)) {
+                enqueueCall(row.shardKey, packedRows.toByteArray(), !endsBuffer || !hasLastRow);
                 packedRows.reset();
             }
         }
         buffer.clear();
         bufferedBytes = 0;
+    }
+
+    private void enqueueCall(ByteKey shardKey, byte[] packedRows, boolean isPartial) {
+        calls.add(write.createRowsCall(parameters, packedRows, isPartial));
+        session.transaction().enqueue(shardKey, calls.getLast());
+        if (isPartial) {
+            openKeys = Objects.requireNonNullElseGet(openKeys, LinkedHashSet::new);
+            openKeys.add(shardKey);
+        } else if (openKeys != null) {
+            openKeys.remove(shardKey);
+        }
     }
 }

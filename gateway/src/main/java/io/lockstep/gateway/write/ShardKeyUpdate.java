@@ -53,7 +53,7 @@ final class ShardKeyUpdate {
     CompletableFuture<WriteOutcome> execute(Session session, Object[] parameters) {
         Transaction transaction = session.transaction();
         ByteKey sourceKey = delete.evaluateShardKey(session, parameters);
-        ShardCall deleteCall = delete.createCall(parameters, null);
+        ShardCall deleteCall = delete.createCall(parameters);
         List<ShardCall> insertCalls = new ArrayList<>();
         session.recordProgress();
         transaction.enqueue(sourceKey, deleteCall);
@@ -62,7 +62,7 @@ final class ShardKeyUpdate {
                 .thenCompose(_ -> Futures.forEach(deleteCall.getResult().decodeRows(), row -> {
                     Object[] insertParameters = insert.extendParameters(parameters, row);
                     ByteKey destinationKey = insert.evaluateShardKey(session, insertParameters);
-                    insertCalls.add(insert.createCall(insertParameters, null));
+                    insertCalls.add(insert.createCall(insertParameters));
                     transaction.enqueue(destinationKey, insertCalls.getLast());
                     transaction.recordRowMove(sourceKey, destinationKey);
                     return transaction.isQueueFull() ? transaction.flush() : Futures.DONE;
@@ -74,7 +74,7 @@ final class ShardKeyUpdate {
 
     private static PreparedWrite prepareWrite(Catalog catalog, WritePlan plan) {
         // Both plans must use one schema version, or the INSERT would omit a new column.
-        return new PreparedWrite(catalog, new Command.Write(plan, null, List.of()), _ -> {
+        return new PreparedWrite(catalog, new Command.Write(plan, null, List.of(), null), _ -> {
             throw PreparedWrite.createSchemaChangeError();
         });
     }

@@ -3,7 +3,6 @@ package io.lockstep.gateway.write;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
@@ -17,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds duplicate input rows of one ON CONFLICT DO UPDATE. A shard sees only the duplicates within one request, and a
- * statement may take many.
+ * Finds duplicate input rows of one {@code per_key} ON CONFLICT DO UPDATE, before any key commits. A shard sees only the
+ * duplicates within one transaction, and a bulk write takes many.
  */
 final class UpsertKeys {
     /** The set then takes 32 MiB, and two distinct keys have equal hashes in one such statement of 4 million. */
@@ -29,8 +28,11 @@ final class UpsertKeys {
     private final Evaluator[] keyColumns;
     private final LongOpenHashSet keyHashes = new LongOpenHashSet();
 
-    private UpsertKeys(List<Expression> keyColumns) {
+    private final boolean isDuplicateAlwaysError;
+
+    private UpsertKeys(List<Expression> keyColumns, boolean isDuplicateAlwaysError) {
         this.keyColumns = ExpressionCompiler.compileAll(keyColumns);
+        this.isDuplicateAlwaysError = isDuplicateAlwaysError;
     }
 
     /** Returns null unless {@code plan} is an upsert whose conflict key is determined by its parameters. */
@@ -40,27 +42,31 @@ final class UpsertKeys {
                 || insert.onConflict().assignments().isEmpty()) {
             return null;
         }
-        int arbiterId = insert.onConflict().arbiterId();
-        List<Integer> ordinals = table.localIndexes().stream()
-                .filter(index -> index.id() == arbiterId)
-                .map(Index::getColumns)
-                .findFirst()
-                .orElse(table.primaryKey());
+        List<Integer> ordinals = insert.onConflict().getArbiterColumns(table);
         List<Expression> keyColumns =
                 ordinals.stream().map(insert.values()::get).toList();
-        return keyColumns.stream().anyMatch(Expressions::isVolatile) ? null : new UpsertKeys(keyColumns);
+        return keyColumns.stream().anyMatch(Expressions::isVolatile)
+                ? null
+                : new UpsertKeys(
+                        keyColumns,
+                        insert.onConflict().condition().equals(Expressions.TRUE)
+                                && !plan.mayChangeColumns(table, ordinals));
     }
 
-    /** Records the key of the row in {@code context}'s parameters, and fails if an earlier row had it. */
-    void addKey(StatementContext context) {
+    /** If false, the first of two duplicates may skip the existing row or change its key, which only the shard sees. */
+    boolean isDuplicateAlwaysError() {
+        return isDuplicateAlwaysError;
+    }
+
+    /** Records the key of the row in {@code context}'s parameters, and returns whether an earlier row had it. */
+    boolean addKey(StatementContext context) {
         Object[] key = Evaluator.evaluateAll(keyColumns, NO_ROW, context);
-        if (!Arrays.asList(key).contains(null) && !keyHashes.add(KeyCodec.hash(KeyCodec.encode(key)))) {
-            throw new SqlException(WritePlan.OnConflict.DUPLICATE_ROW);
-        }
+        boolean isDuplicate = !Arrays.asList(key).contains(null) && !keyHashes.add(KeyCodec.hash(KeyCodec.encode(key)));
         if (keyHashes.size() > MAX_ROW_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "ON CONFLICT DO UPDATE takes at most " + MAX_ROW_COUNT + " rows per statement");
         }
+        return isDuplicate;
     }
 }

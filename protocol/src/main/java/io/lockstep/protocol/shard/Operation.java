@@ -38,7 +38,7 @@ public sealed interface Operation {
     record FindRows(long catalogVersion, List<byte[]> storageKeys) implements Operation {}
 
     /** A {@link ShardStatement} with its plan named by id. */
-    record Call(UUID planId, @Nullable Object[] parameters, byte @Nullable [] rows) {}
+    record Call(UUID planId, @Nullable Object[] parameters, byte @Nullable [] rows, boolean isPartial) {}
 
     enum Mode {
         /** Reads without a lock. */

@@ -16,11 +16,15 @@ public final class ParameterBatch {
     private byte[] lastShardKey = {};
 
     public void add(byte[] shardKey, @Nullable Object[] row) {
-        if (!Arrays.equals(shardKey, lastShardKey)) {
+        if (!endsWithKey(shardKey)) {
             shardKeys.add(shardKey);
             lastShardKey = shardKey;
         }
         PackedRows.append(rows, row);
+    }
+
+    public boolean endsWithKey(byte[] shardKey) {
+        return Arrays.equals(shardKey, lastShardKey);
     }
 
     public int sizeBytes() {

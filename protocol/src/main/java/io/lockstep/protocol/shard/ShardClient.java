@@ -56,7 +56,7 @@ public final class ShardClient {
             ParameterBatch batch,
             StatementOptions options,
             Consumer<ShardResult> callback) {
-        List<ShardStatement> statements = List.of(new ShardStatement(plan, parameters, batch.toPackedRows()));
+        List<ShardStatement> statements = List.of(new ShardStatement(plan, parameters, batch.toPackedRows(), false));
         submit(Mode.COMMIT, 0, -1, batch.listShardKeys(), statements, options, callback);
     }
 
@@ -80,7 +80,8 @@ public final class ShardClient {
             Consumer<ShardResult> callback) {
         List<Operation.Call> calls = new ArrayList<>(statements.size());
         for (ShardStatement statement : statements) {
-            calls.add(new Operation.Call(statement.plan().id(), statement.parameters(), statement.rows()));
+            calls.add(new Operation.Call(
+                    statement.plan().id(), statement.parameters(), statement.rows(), statement.isPartial()));
         }
         Operation operation =
                 new Operation.Execute(mode, transactionId, keptStatementCount, shardKeys, calls, List.of(), options);

@@ -8,12 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows if present, {@link io.lockstep.storage.PackedRows}: the write runs once per row, as one statement, with
  *     {@code parameters} followed by that row as its parameters
+ * @param isPartial whether the transaction's next execution continues the same SQL statement, whose referential actions
+ *     and checks wait for its last part
  */
-public record ShardStatement(ShardPlan plan, @Nullable Object[] parameters, byte @Nullable [] rows) {
+public record ShardStatement(ShardPlan plan, @Nullable Object[] parameters, byte @Nullable [] rows, boolean isPartial) {
     private static final int FIXED_VALUE_BYTES = 16;
 
     public ShardStatement(ShardPlan plan, @Nullable Object[] parameters) {
-        this(plan, parameters, null);
+        this(plan, parameters, null, false);
+    }
+
+    public ShardStatement withPlan(ShardPlan newPlan) {
+        return new ShardStatement(newPlan, parameters, rows, isPartial);
     }
 
     /** Estimates the size of {@code values} in a message or a buffer, for admission and batching. */

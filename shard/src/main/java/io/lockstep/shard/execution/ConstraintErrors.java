@@ -8,6 +8,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.sql.type.TextFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -71,14 +72,10 @@ final class ConstraintErrors {
     }
 
     static SqlException createReferencedAcrossShards(Reference reference) {
-        return new SqlException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "cannot delete a row or change a key of table \"%s\": constraint \"%s\" on table \"%s\" references it across shards"
-                                .formatted(
-                                        reference.parent().definition().name(),
-                                        reference.definition().name(),
-                                        reference.child().definition().name()))
-                .withHint("Mark the row as deleted in a column, or drop the constraint.");
+        return new SqlException(ImmutableKey.createReferenceError(
+                reference.parent().definition(),
+                reference.definition(),
+                reference.child().definition()));
     }
 
     private static SqlException createViolation(

@@ -1,5 +1,7 @@
 package io.lockstep.shard.execution;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.protocol.shard.StatementResult;
@@ -60,6 +62,7 @@ public final class Execution {
      */
     public boolean run(RowReader source) {
         truncate(0);
+        writeSet.startRequest();
         resultBytes = 0;
         RowReader rows = writeSet.applyTo(source);
         try {
@@ -69,6 +72,9 @@ public final class Execution {
                 plans.get(index).run(operation.calls().get(index), context);
                 results.add(context.toResult());
             }
+            checkState(
+                    operation.mode() != Operation.Mode.COMMIT || !writeSet.hasOpenStatement(),
+                    "commit within a statement");
         } catch (WouldBlockException e) {
             return false;
         } catch (SqlException e) {

@@ -12,18 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows of one statement with their index entries. As in PostgreSQL, uniqueness is checked row by row and
- * foreign keys at the end of the statement.
+ * foreign keys at the end of the statement, which may take several calls.
  */
 final class RowWriter {
     private record AddedChild(Reference reference, TableRow row) {}
 
-    private record RemovedParent(Reference reference, TableRow row) {}
+    private record RemovedParent(Reference reference, TableRow row, boolean cascades) {}
+
+    /** The referential actions and checks that wait for the end of the statement. */
+    static final class DeferredActions {
+        private final List<AddedChild> addedChildren = new ArrayList<>();
+        private final List<RemovedParent> removedParents = new ArrayList<>();
+    }
 
     private final StatementContext context;
     private final WriteSet writeSet;
-    private final List<AddedChild> addedChildren = new ArrayList<>();
-    private final List<RemovedParent> cascadingParents = new ArrayList<>();
-    private final List<RemovedParent> restrictingParents = new ArrayList<>();
+    private final DeferredActions deferred = new DeferredActions();
 
     RowWriter(StatementContext context) {
         this.context = context;
@@ -49,7 +53,7 @@ final class RowWriter {
         }
         for (Reference reference : table.outgoingReferences()) {
             if (needsParent(reference, before, after)) {
-                addedChildren.add(new AddedChild(reference, after));
+                deferred.addedChildren.add(new AddedChild(reference, after));
             }
         }
     }
@@ -59,21 +63,40 @@ final class RowWriter {
         removeKey(table, row, true);
     }
 
+    /** Ends a call that is not the statement's last. Only the children whose parent may still follow stay unchecked. */
+    void suspendStatement() {
+        deferred.addedChildren.removeIf(
+                child -> !isParentMissing(child.reference(), child.row().values()));
+        writeSet.suspendStatement(deferred);
+    }
+
     void finishStatement() {
-        while (!cascadingParents.isEmpty()) {
-            RemovedParent parent = cascadingParents.removeLast();
-            findChildren(parent, Integer.MAX_VALUE)
-                    .forEach(child -> delete(parent.reference().child(), child));
+        List<DeferredActions> earlierParts = writeSet.listDeferredActions();
+        for (int i = 0; i < earlierParts.size(); i++) {
+            deferred.addedChildren.addAll(earlierParts.get(i).addedChildren);
+            deferred.removedParents.addAll(earlierParts.get(i).removedParents);
         }
-        for (RemovedParent parent : restrictingParents) {
-            if (context.rows().get(parent.row().key()) == null
+        // A cascade appends to the list.
+        for (int i = 0; i < deferred.removedParents.size(); i++) {
+            RemovedParent parent = deferred.removedParents.get(i);
+            if (parent.cascades()) {
+                findChildren(parent, Integer.MAX_VALUE)
+                        .forEach(child -> delete(parent.reference().child(), child));
+            }
+        }
+        for (RemovedParent parent : deferred.removedParents) {
+            if (!parent.cascades()
+                    && context.rows().get(parent.row().key()) == null
                     && !findChildren(parent, 1).isEmpty()) {
                 throw ConstraintErrors.createStillReferenced(
                         parent.reference(), parent.row().values(), context);
             }
         }
-        for (AddedChild child : addedChildren) {
-            checkParent(child.reference(), child.row().values());
+        for (AddedChild child : deferred.addedChildren) {
+            if (isParentMissing(child.reference(), child.row().values())) {
+                throw ConstraintErrors.createMissingParent(
+                        child.reference(), child.row().values(), context);
+            }
         }
     }
 
@@ -91,7 +114,7 @@ final class RowWriter {
                 throw ConstraintErrors.createReferencedAcrossShards(reference);
             }
             boolean cascades = isDeletion && reference.definition().onDelete() == ForeignKey.DeleteAction.CASCADE;
-            (cascades ? cascadingParents : restrictingParents).add(new RemovedParent(reference, row));
+            deferred.removedParents.add(new RemovedParent(reference, row, cascades));
         }
     }
 
@@ -106,7 +129,8 @@ final class RowWriter {
         return changed;
     }
 
-    private void checkParent(Reference reference, Object[] childRow) {
+    /** Returns whether this shard should have the parent, but does not. Other shards are asked after the request has run. */
+    private boolean isParentMissing(Reference reference, Object[] childRow) {
         Execution execution = context.execution();
         int parentShardId = reference.isLocal()
                 ? context.shardId()
@@ -124,9 +148,9 @@ final class RowWriter {
                             key,
                             () -> ConstraintErrors.createMissingParent(reference, childRow, context)
                                     .error()));
-        } else if (!context.rows().contains(key)) {
-            throw ConstraintErrors.createMissingParent(reference, childRow, context);
+            return false;
         }
+        return !context.rows().contains(key);
     }
 
     /** Scans the children under the longest prefix that their primary key shares with the foreign key. */

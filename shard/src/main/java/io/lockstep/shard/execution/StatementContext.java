@@ -5,14 +5,12 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.function.EvaluationContext;
-import io.lockstep.storage.ByteKey;
+import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.storage.PackedRows;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +23,6 @@ final class StatementContext implements EvaluationContext {
     private @Nullable Object[] parameters = {};
     private byte[] shardKey = NO_BYTES;
     private @Nullable ByteWriter resultRows;
-    private @Nullable Set<ByteKey> upsertedKeys;
     private long rowCount;
 
     StatementContext(Execution execution, RowReader rows) {
@@ -58,35 +55,19 @@ final class StatementContext implements EvaluationContext {
     void setShardKey(byte[] key) {
         if (!Arrays.equals(key, shardKey)
                 && Collections.binarySearch(execution.shardKeys(), key, Arrays::compareUnsigned) < 0) {
-            throw createSecondShardKeyError();
+            throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
         }
         shardKey = key;
     }
 
     void checkShardKey(byte[] primaryKey) {
         if (!isUnderShardKey(primaryKey)) {
-            throw createSecondShardKeyError();
+            throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
         }
     }
 
     boolean isUnderShardKey(byte[] primaryKey) {
         return Arrays.equals(primaryKey, 0, Math.min(primaryKey.length, shardKey.length), shardKey, 0, shardKey.length);
-    }
-
-    private static SqlException createSecondShardKeyError() {
-        return SqlException.createSecondShardKeyError()
-                .withHint(
-                        "To change a shard key, SET lockstep.atomicity = 'per_key' and use UPDATE ... WHERE key = value"
-                                + " on a table that no foreign key references. Otherwise insert the new row, then delete"
-                                + " the old one in a second transaction.");
-    }
-
-    /** Returns false if this statement has already inserted or updated the row. */
-    boolean markUpserted(ByteKey key) {
-        if (upsertedKeys == null) {
-            upsertedKeys = new HashSet<>();
-        }
-        return upsertedKeys.add(key);
     }
 
     void countRow() {

@@ -67,7 +67,11 @@ final class WriteRunner implements CompiledPlan.Runner {
                 runStep(call.parameters().length == 0 ? row : concatenate(call.parameters(), row), context, writer);
             }
         }
-        writer.finishStatement();
+        if (call.isPartial()) {
+            writer.suspendStatement();
+        } else {
+            writer.finishStatement();
+        }
     }
 
     private void runStep(Object[] parameters, StatementContext context, RowWriter writer) {
@@ -92,12 +96,12 @@ final class WriteRunner implements CompiledPlan.Runner {
         return (context, writer) -> {
             TableRow proposed = table.createRow(Evaluator.evaluateAll(values, NO_ROW, context), context);
             TableRow existing = findConflict(proposed, onConflict.arbiterId(), context);
-            if (updates && !context.markUpserted((existing == null ? proposed : existing).key()) && existing != null) {
-                throw new SqlException(OnConflict.DUPLICATE_ROW);
-            }
             if (existing == null) {
                 write(null, proposed, context, writer);
                 return;
+            }
+            if (updates && context.execution().writeSet().isWrittenByStatement(existing.key())) {
+                throw new SqlException(OnConflict.DUPLICATE_ROW);
             }
             Object[] input = concatenate(existing.values(), proposed.values());
             if (updates && condition.test(input, context)) {

@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.shard.state.OverlayScan;
@@ -22,16 +23,28 @@ public final class WriteSet {
 
     private static final int CHANGE_OVERHEAD_BYTES = 32;
 
-    /** The net change of one key. A null image means that the key is absent. */
-    public record Change(ByteKey key, byte @Nullable [] before, byte @Nullable [] after) {}
+    /**
+     * The net change of one key. A null image means that the key is absent.
+     *
+     * @param undoIndex the position of the key's last write in the undo log
+     */
+    public record Change(ByteKey key, byte @Nullable [] before, byte @Nullable [] after, int undoIndex) {}
 
     private record Undo(ByteKey key, @Nullable Change previous, long previousSizeBytes) {}
+
+    /**
+     * A part of a SQL statement that the next part continues. For undo, each part counts as a statement.
+     *
+     * @param undoStart the size of the undo log at the start of the first part
+     */
+    private record StatementPart(int statementIndex, int undoStart, RowWriter.DeferredActions deferredActions) {}
 
     private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
     private final List<Undo> undoLog = new ArrayList<>();
     /** The size of {@link #undoLog} at the start of each statement. */
     private final IntArrayList statementStarts = new IntArrayList();
 
+    private @Nullable List<StatementPart> parts;
     private long sizeBytes;
 
     public int statementCount() {
@@ -50,8 +63,60 @@ public final class WriteSet {
         return changes.values();
     }
 
+    /** Returns whether the next statement continues the last one. */
+    public boolean hasOpenStatement() {
+        return findPart(statementCount() - 1) != null;
+    }
+
+    /** Frees the parts of finished statements. Until the next request, their last part may be undone and run again. */
+    void startRequest() {
+        if (!hasOpenStatement()) {
+            parts = null;
+        }
+    }
+
     void startStatement() {
         statementStarts.add(undoLog.size());
+    }
+
+    /** Ends a part of a SQL statement, and leaves {@code actions} to its last part. */
+    void suspendStatement(RowWriter.DeferredActions actions) {
+        if (parts == null) {
+            parts = new ArrayList<>();
+        }
+        parts.add(new StatementPart(statementCount() - 1, getUndoStart(), actions));
+    }
+
+    /** Returns what the earlier parts of the running SQL statement have deferred. */
+    List<RowWriter.DeferredActions> listDeferredActions() {
+        if (parts == null) {
+            return List.of();
+        }
+        int firstPart = parts.size();
+        int statementIndex = statementCount() - 2;
+        while (firstPart > 0 && parts.get(firstPart - 1).statementIndex() == statementIndex) {
+            firstPart--;
+            statementIndex--;
+        }
+        return Lists.transform(parts.subList(firstPart, parts.size()), StatementPart::deferredActions);
+    }
+
+    /** Returns whether any part of the running SQL statement has written {@code key}. */
+    boolean isWrittenByStatement(ByteKey key) {
+        Change change = changes.get(key.bytes());
+        return change != null && change.undoIndex() >= getUndoStart();
+    }
+
+    private int getUndoStart() {
+        StatementPart previous = findPart(statementCount() - 2);
+        return previous != null ? previous.undoStart() : statementStarts.topInt();
+    }
+
+    /** Returns the newest part if it has {@code statementIndex}. */
+    private @Nullable StatementPart findPart(int statementIndex) {
+        return parts != null && !parts.isEmpty() && parts.getLast().statementIndex() == statementIndex
+                ? parts.getLast()
+                : null;
     }
 
     public void rollbackTo(int keptStatementCount) {
@@ -64,13 +129,16 @@ public final class WriteSet {
             changes.compute(undo.key().bytes(), (_, _) -> undo.previous());
         }
         statementStarts.size(keptStatementCount);
+        if (parts != null) {
+            parts.removeIf(part -> part.statementIndex() >= keptStatementCount);
+        }
     }
 
     /** Replaces {@code current}, which the transaction has just read under {@code key}, by {@code value}. */
     void put(ByteKey key, byte @Nullable [] current, byte @Nullable [] value) {
-        Change previous = changes.put(key.bytes(), new Change(key, current, value));
+        Change previous = changes.put(key.bytes(), new Change(key, current, value, undoLog.size()));
         if (previous != null) {
-            changes.put(key.bytes(), new Change(key, previous.before(), value));
+            changes.put(key.bytes(), new Change(key, previous.before(), value, undoLog.size()));
         }
         undoLog.add(new Undo(key, previous, sizeBytes));
         sizeBytes += CHANGE_OVERHEAD_BYTES + key.bytes().length + getLength(current) + getLength(value);

@@ -94,7 +94,10 @@ final class TransactionStep {
                 context.services.loop.random().nextLong(),
                 context.services.secretRandom);
         if (areValid(plans)) {
-            context.log.read(request.isLarge(), execution::run, () -> checkReferences(execution));
+            context.log.read(
+                    request.isLarge() || transaction.writeSet.hasOpenStatement(),
+                    execution::run,
+                    () -> checkReferences(execution));
         } else {
             execution.failAt(0, ShardResult.STALE_PLAN);
             finish(execution);

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT and COPY FROM to a plan that inserts one row. */
@@ -55,14 +56,29 @@ final class InsertBinder {
                     returning);
         }
         List<Expression> row = expandRow(columns, createParameters(source.types(), parameterCount));
+        // The source also evaluates the subqueries of the other clauses: once, and at its own snapshot.
+        ParameterHoister hoister =
+                new ParameterHoister(parameterCount + source.types().size());
+        OnConflict conflictAction = onConflict == null ? null : onConflict.mapExpressions(hoister::hoistSubqueries);
+        List<Expression> outputs = Plans.mapAll(returning.values(), hoister::hoistSubqueries);
+        Plan extendedSource = appendColumns(source, hoister.getHoistedExpressions());
         return WriteTarget.createCommand(
                 createWrite(
                         row,
-                        onConflict,
-                        returning.values(),
-                        source,
-                        parameterCount + source.types().size()),
+                        conflictAction,
+                        outputs,
+                        extendedSource,
+                        parameterCount + extendedSource.types().size()),
                 returning);
+    }
+
+    private static Plan appendColumns(Plan input, List<Expression> values) {
+        return values.isEmpty()
+                ? input
+                : new Plan.Project(
+                        input,
+                        Stream.concat(Plans.getColumnReferences(input).stream(), values.stream())
+                                .toList());
     }
 
     Command bindCopy(Statement.CopyFrom copy) {
@@ -147,14 +163,9 @@ final class InsertBinder {
                 table.id(),
                 shardKey,
                 hoister.hoistAll(row),
-                onConflict == null
-                        ? null
-                        : new OnConflict(
-                                onConflict.arbiterId(),
-                                hoister.hoistAssignments(onConflict.assignments()),
-                                hoister.hoist(onConflict.condition())),
+                onConflict == null ? null : onConflict.mapExpressions(hoister::hoist),
                 hoister.hoistReturning(returning));
-        return new Command.Write(plan, source, hoister.getHoistedExpressions());
+        return new Command.Write(plan, source, hoister.getHoistedExpressions(), null);
     }
 
     private OnConflict bindOnConflict(Statement.OnConflict syntax) {

@@ -9,6 +9,7 @@ import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
@@ -17,6 +18,7 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.syntax.Term;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -108,7 +110,8 @@ final class ModificationBinder {
             return new Command.Write(
                     createPlan(List.of(hoister.hoistShardKey(singleKey)), residual, hoister),
                     null,
-                    hoister.getHoistedExpressions());
+                    hoister.getHoistedExpressions(),
+                    null);
         }
         // A volatile conjunct must be evaluated only once per row, here by the shard.
         Plan keys = new Plan.Distinct(
@@ -149,9 +152,32 @@ final class ModificationBinder {
     }
 
     /** The source evaluates the hoisted subqueries, so that none of them sees this statement's writes. */
-    private static Command.Write createRepeatedWrite(WritePlan plan, Plan rows, ParameterHoister hoister) {
+    private Command.Write createRepeatedWrite(WritePlan plan, Plan rows, ParameterHoister hoister) {
         return new Command.Write(
-                plan, Optimizer.optimize(new Plan.Project(rows, hoister.getHoistedExpressions())), List.of());
+                plan,
+                Optimizer.optimize(new Plan.Project(rows, hoister.getHoistedExpressions())),
+                List.of(),
+                createKeyChangeCheck(plan));
+    }
+
+    private Command.@Nullable RowCheck createKeyChangeCheck(WritePlan plan) {
+        ImmutableKey key = ImmutableKey.of(analysis.getCatalog(), table);
+        if (!plan.mayChangeColumns(table, key.columns())) {
+            return null;
+        }
+        List<Expression> changes = assignments.stream()
+                .filter(assignment -> key.columns().contains(assignment.column()))
+                .map(assignment -> analysis.getFactory()
+                        .createOperator(
+                                "<>", Plans.getColumnReferences(input).get(assignment.column()), assignment.value()))
+                .toList();
+        // No filter is pushed through a limit, so the new values are evaluated only for matching rows.
+        Plan matches = new Plan.Limit(
+                new Plan.Filter(input, where), new Expression.Literal(Long.MAX_VALUE, SqlType.BIGINT), null);
+        Plan violations = new Plan.Project(new Plan.Filter(matches, new Expression.Or(changes)), List.of());
+        return Expressions.callsVolatileFunction(violations)
+                ? null
+                : new Command.RowCheck(Optimizer.optimize(violations), key.error());
     }
 
     /** Plans the change of the rows whose primary key starts with {@code keyValues} and that satisfy {@code residual}. */
@@ -169,7 +195,11 @@ final class ModificationBinder {
         return assignments.isEmpty()
                 ? new WritePlan.Delete(table.id(), keyValues.getFirst(), filter, outputs)
                 : new WritePlan.Update(
-                        table.id(), keyValues.getFirst(), filter, hoister.hoistAssignments(assignments), outputs);
+                        table.id(),
+                        keyValues.getFirst(),
+                        filter,
+                        Plans.mapAll(assignments, assignment -> assignment.mapValue(hoister::hoist)),
+                        outputs);
     }
 
     private static List<Expression> removeVolatile(List<Expression> conjuncts) {

@@ -5,7 +5,6 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.ScanQuery;
-import io.lockstep.sql.plan.WritePlan;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,6 +60,14 @@ final class ParameterHoister {
         return addParameter(expression);
     }
 
+    /** Hoists only the largest parts of {@code expression} that have a subquery and no column. */
+    Expression hoistSubqueries(Expression expression) {
+        if (hasColumns(expression)) {
+            return Expressions.mapChildren(expression, this::hoistSubqueries);
+        }
+        return Expressions.containsSubquery(expression) ? addParameter(expression) : expression;
+    }
+
     List<Expression> hoistAll(List<Expression> expressions) {
         return expressions.stream().map(this::hoist).toList();
     }
@@ -73,12 +80,6 @@ final class ParameterHoister {
             }
         }
         return hoistAll(outputs);
-    }
-
-    List<WritePlan.Assignment> hoistAssignments(List<WritePlan.Assignment> assignments) {
-        return assignments.stream()
-                .map(assignment -> new WritePlan.Assignment(assignment.column(), hoist(assignment.value())))
-                .toList();
     }
 
     Expression addParameter(Expression value) {

@@ -5,6 +5,7 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.WritePlan.Lock;
+import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,15 @@ public sealed interface Command
      *
      * @param source the rows of a multi-row INSERT, or the shard key values of an UPDATE or DELETE without a single one
      * @param computedParameters what only the gateway can evaluate (sequences, session functions, subqueries, a random
-     *     shard key), in order, each over the parameters before it
+     *     shard key), over the parameters before them. If there is a source, it evaluates the subqueries instead
+     * @param keyChangeCheck finds the rows whose {@link ImmutableKey} the statement would change, if a query can
      */
-    record Write(WritePlan plan, @Nullable Plan source, List<Expression> computedParameters) implements Command {}
+    record Write(
+            WritePlan plan,
+            @Nullable Plan source,
+            List<Expression> computedParameters,
+            @Nullable RowCheck keyChangeCheck)
+            implements Command {}
 
     /** COPY FROM STDIN. The fields of each row, of the types of {@code columns}, are the parameters of {@code insert}. */
     record CopyFrom(Write insert, List<ResultColumn> columns, CopyOptions options) implements Command {}
@@ -60,7 +67,11 @@ public sealed interface Command
     record Ddl(@Nullable CatalogChange change, List<String> notices, List<RowCheck> rowChecks) implements Command {}
 
     /** Fails with {@code error} if {@code violations} returns a row. */
-    record RowCheck(Plan violations, SqlError error) {}
+    record RowCheck(Plan violations, SqlError error) {
+        public Plan planFirstViolation() {
+            return new Plan.Limit(violations, new Expression.Literal(1L, SqlType.BIGINT), null);
+        }
+    }
 
     record RefreshView(int viewId) implements Command {}
 

@@ -211,7 +211,7 @@ public final class Plans {
                 call.type());
     }
 
-    static <T> List<T> mapAll(List<T> elements, UnaryOperator<T> mapper) {
+    public static <T> List<T> mapAll(List<T> elements, UnaryOperator<T> mapper) {
         return elements.stream().map(mapper).toList();
     }
 }

@@ -2,8 +2,12 @@ package io.lockstep.sql.plan;
 
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,19 @@ public sealed interface WritePlan {
 
     /** Returns the RETURNING list over the new row, or over the deleted row; empty if there is none. */
     List<Expression> returning();
+
+    /** Returns whether an assignment may change one of {@code columns} in an existing row of {@code table}. */
+    default boolean mayChangeColumns(Table table, List<Integer> columns) {
+        Stream<Assignment> changes = switch (this) {
+            case Update update -> update.assignments().stream();
+            case Insert insert ->
+                insert.onConflict() == null
+                        ? Stream.empty()
+                        : insert.onConflict().streamChanges(table);
+            case Delete _, Lock _ -> Stream.empty();
+        };
+        return changes.anyMatch(change -> columns.contains(change.column()) && !change.copiesColumn(change.column()));
+    }
 
     /** Inserts one row. {@code values} has an expression for every table ordinal, defaults included. */
     record Insert(
@@ -52,7 +69,15 @@ public sealed interface WritePlan {
         }
     }
 
-    record Assignment(int column, Expression value) {}
+    record Assignment(int column, Expression value) {
+        public Assignment mapValue(UnaryOperator<Expression> mapper) {
+            return new Assignment(column, mapper.apply(value));
+        }
+
+        private boolean copiesColumn(int index) {
+            return value instanceof Expression.Column source && source.index() == index;
+        }
+    }
 
     /**
      * ON CONFLICT. Its expressions read the existing row followed by the proposed row, each of the table's full width.
@@ -66,5 +91,28 @@ public sealed interface WritePlan {
         public static final int PRIMARY_KEY = 0;
         public static final SqlError DUPLICATE_ROW = new SqlError(
                 SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+
+        public OnConflict mapExpressions(UnaryOperator<Expression> mapper) {
+            return new OnConflict(
+                    arbiterId,
+                    Plans.mapAll(assignments, assignment -> assignment.mapValue(mapper)),
+                    mapper.apply(condition));
+        }
+
+        /** Returns the columns of the arbiter of DO UPDATE. */
+        public List<Integer> getArbiterColumns(Table table) {
+            return table.localIndexes().stream()
+                    .filter(index -> index.id() == arbiterId)
+                    .map(Index::getColumns)
+                    .findFirst()
+                    .orElse(table.primaryKey());
+        }
+
+        /** Omits {@code SET c = excluded.c} for the arbiter's columns, in which both rows are equal. */
+        private Stream<Assignment> streamChanges(Table table) {
+            return assignments.stream()
+                    .filter(assignment -> !getArbiterColumns(table).contains(assignment.column())
+                            || !assignment.copiesColumn(table.columns().size() + assignment.column()));
+        }
     }
 }
