@@ -12,6 +12,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -94,6 +95,11 @@ public final class ControllerHost {
 
     public ClusterView clusterView() {
         return member.clusterView();
+    }
+
+    /** Returns the progress of this node's projector and view replicas. Thread-safe. */
+    public List<ReplicaProgress> listProgress() {
+        return member.listProgress();
     }
 
     public StatusReporter statusReporter() {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plans;
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +69,31 @@ class AutomaticRebuildTest {
             assertThat(NANOSECONDS.toMillis(cluster.simulation.nowNanos() - failureNanos))
                     .isBetween(backoffSeconds * 1000L - 100, backoffSeconds * 1000L + 600);
         }
+    }
+
+    @Test
+    void exceededLimitAbortsTheRebuildAndIsRetriedUntilItsCauseIsGone() {
+        cluster.injectedFailure = new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "a key is too large");
+        cluster.hasFailed = _ -> true;
+        cluster.runUntil(this::isBuilding);
+        long rebuildId =
+                cluster.listDataflows(Dataflow.State.BUILDING).getFirst().id();
+        cluster.runUntil(() -> !cluster.getMetadata().dataflows().containsKey(rebuildId));
+        assertThat(isBuilding()).as("the build restarts without a backoff").isFalse();
+
+        cluster.hasFailed = dataflow -> dataflow.id() == originalId;
+        cluster.runUntil(() -> !cluster.getMetadata().dataflows().containsKey(originalId));
+    }
+
+    @Test
+    void rebuildThatStartedBeforeAnExplodingJoinWasCorrectedIsReplaced() {
+        cluster.injectedFailure = ReplicaFailures.createSlowStep(1, 20);
+        cluster.hasFailed = dataflow -> dataflow.id() == originalId;
+        cluster.isScanning = dataflow -> dataflow.id() == originalId + 1;
+
+        cluster.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.getMetadata().dataflows()).containsOnlyKeys(originalId + 2);
     }
 
     private boolean isBuilding() {

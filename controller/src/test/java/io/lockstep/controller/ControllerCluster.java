@@ -16,6 +16,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.ReplicaId;
@@ -86,6 +87,7 @@ final class ControllerCluster {
     final NavigableMap<Integer, Member> members = new TreeMap<>();
     Predicate<Dataflow> isScanning = _ -> false;
     Predicate<Dataflow> hasFailed = _ -> false;
+    SqlError injectedFailure = ReplicaFailures.create("injected failure");
     IntToLongFunction readLoadByPartition = _ -> 0;
     long maxAppliedCut = Long.MAX_VALUE;
 
@@ -296,7 +298,7 @@ final class ControllerCluster {
             long cutNumber = isScanning.test(dataflow)
                     ? ReplicaProgress.NO_CUT
                     : Math.min(maxAppliedCut, view.latestCut().number());
-            String failure = hasFailed.test(dataflow) ? "injected failure" : null;
+            SqlError failure = hasFailed.test(dataflow) ? injectedFailure : null;
             for (Role role : List.of(Role.PROJECTOR, Role.VIEW)) {
                 for (int partition = 0; partition < dataflow.getNodeIds(role).size(); partition++) {
                     if (dataflow.getNodeIds(role).get(partition).contains(nodeId)) {

@@ -1,48 +1,66 @@
 package io.lockstep.projector;
 
+import io.lockstep.projector.input.ShardInputs;
 import io.lockstep.projector.stage.StageCheckpoint;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.projector.state.CacheBudget;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.protocol.transfer.CheckpointServer;
 import io.lockstep.protocol.transfer.TransferMessage;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
-import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The projector role of a node. It divides the dataflow partitions that are placed on it among its workers. */
 public final class ProjectorHost {
     private static final int MAX_WORKER_COUNT = 8;
+    private static final Logger LOG = LoggerFactory.getLogger(ProjectorHost.class);
 
     private final List<ProjectorWorker> workers = new ArrayList<>();
-    private final StateStore store;
+    private final EventLoop loop;
+    private final ProjectorStore store;
     private final CheckpointServer checkpointServer;
+    private final RetryBackoff storeBackoff = new RetryBackoff();
+    private boolean isReplacingStore;
 
-    /** Starts the role. {@code memoryBytes} bounds the cached operator state and the unwritten output. */
-    public ProjectorHost(NodeRuntime runtime, StateStoreFactory stores, ClusterView cluster, long memoryBytes) {
-
-        store = ProjectorStore.open(stores);
-        checkpointServer = new CheckpointServer(runtime.loop(Service.PROJECTOR.lane()), store, this::hasCheckpoint);
+    /** Starts the role, which blocks. */
+    public ProjectorHost(
+            NodeRuntime runtime,
+            StateStoreFactory stores,
+            ClusterView cluster,
+            ReplicaAdmission admission,
+            ProjectorMemory memory) {
+        ShardInputs.deleteSpillFiles(runtime.disk());
+        loop = runtime.loop(Service.PROJECTOR.lane());
+        store = new ProjectorStore(stores);
+        checkpointServer = new CheckpointServer(loop, store, this::hasCheckpoint);
         // Each worker receives the shards' entries and writes to sockets by itself, so a small node has only one.
         int workerCount = Math.clamp(runtime.loopCount() / 2 - 1, 1, MAX_WORKER_COUNT);
-        var cacheBudget = new CacheBudget(memoryBytes * 3 / 4, workerCount);
+        var cacheBudget = new CacheBudget(memory.stateBytes() * 3 / 4, workerCount);
         var resources = new ProjectorWorker.Resources(
                 runtime,
                 cluster,
+                admission,
                 store,
                 cacheBudget,
-                memoryBytes / workerCount,
-                failure -> ProjectorStore.haltOnFailure(runtime, stores, failure));
+                memory,
+                memory.stateBytes() / workerCount,
+                failure -> loop.execute(() -> onStoreFailure(failure)));
         for (int index = 0; index < workerCount; index++) {
             workers.add(new ProjectorWorker(resources, index, workerCount));
         }
@@ -82,7 +100,42 @@ public final class ProjectorHost {
     }
 
     private boolean hasCheckpoint(byte[] prefix, long minimumCut) {
-        StageCheckpoint checkpoint = StageCheckpoint.read(store, StageId.fromPrefix(prefix));
-        return checkpoint != null && checkpoint.completedCut() >= minimumCut;
+        try {
+            StageCheckpoint checkpoint =
+                    isReplacingStore ? null : StageCheckpoint.read(store, StageId.fromPrefix(prefix));
+            return checkpoint != null && checkpoint.completedCut() >= minimumCut;
+        } catch (RuntimeException e) {
+            LOG.warn("Cannot read the checkpoint of {}", StageId.fromPrefix(prefix), e);
+            return false;
+        }
+    }
+
+    /** Stops all replicas, and restarts them on an empty store. */
+    private void onStoreFailure(Exception cause) {
+        if (isReplacingStore) {
+            return;
+        }
+        isReplacingStore = true;
+        LOG.error("Discarding the projector's state store", cause);
+        AtomicInteger runningCount = new AtomicInteger(workers.size());
+        workers.forEach(worker -> worker.suspend(cause, () -> {
+            if (runningCount.decrementAndGet() == 0) {
+                loop.execute(this::replaceStore);
+            }
+        }));
+    }
+
+    private void replaceStore() {
+        long delayNanos = storeBackoff.computeNextDelayNanos(loop.nowNanos());
+        loop.runBlocking(
+                Executors.callable(store::replace, true),
+                _ -> loop.schedule(delayNanos, () -> {
+                    isReplacingStore = false;
+                    workers.forEach(ProjectorWorker::resume);
+                }),
+                failure -> {
+                    LOG.error("Cannot replace the projector's state store", failure);
+                    loop.schedule(delayNanos, this::replaceStore);
+                });
     }
 }

@@ -6,11 +6,15 @@ import io.lockstep.projector.compiler.DataflowCompiler;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.SqlError;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,17 +27,35 @@ final class ProjectorReplica {
     private final ProjectorServices services;
     private final List<StageReplica> stages;
     private final long catchUpCut;
+    private final ReplicaAdmission.Decision decision;
 
-    ProjectorReplica(Dataflow dataflow, int partition, ProjectorServices services) {
+    /** Why there are no stages. */
+    private final @Nullable SqlError startFailure;
+
+    ProjectorReplica(Dataflow dataflow, int partition, ReplicaAdmission.Decision decision, ProjectorServices services) {
         this.definition = dataflow.definition();
         this.partition = partition;
+        this.decision = decision;
         this.services = services;
-        stages = compileStages(definition).stream()
+        SqlError failure = findRefusal(definition, decision);
+        List<CompiledStage> compiledStages = List.of();
+        try {
+            compiledStages = failure == null ? DataflowCompiler.compile(definition) : List.of();
+        } catch (RuntimeException | StackOverflowError e) {
+            LOG.error("Cannot compile dataflow {} of {}", definition.id(), definition.relationName(), e);
+            failure = ReplicaFailures.create("the query could not be compiled: " + e);
+        }
+        startFailure = failure;
+        stages = compiledStages.stream()
                 .filter(compiled -> partition < compiled.partitionCount())
                 .map(compiled -> new StageReplica(dataflow.definition(), partition, compiled, services))
                 .toList();
         boolean servesReads = dataflow.state() == Dataflow.State.ACTIVE && !definition.isChangeFeed();
         catchUpCut = servesReads ? services.cluster().latestCut().number() : ReplicaProgress.NO_CUT;
+    }
+
+    ReplicaAdmission.Decision decision() {
+        return decision;
     }
 
     List<StageReplica> stages() {
@@ -46,7 +68,11 @@ final class ProjectorReplica {
             Dataflow dataflow = services.cluster().metadata().dataflows().get(definition.id());
             return dataflow == null || dataflow.state() != Dataflow.State.ACTIVE;
         }
-        return stages.stream().allMatch(stage -> stage.status().stage().completedCut() >= catchUpCut);
+        return services.cluster().viewBacklog().failures().containsKey(definition.id())
+                || stages.stream()
+                        .map(StageReplica::status)
+                        .allMatch(status -> status.getCompletedCut() >= catchUpCut
+                                || (status.failure() != null && ReplicaFailures.isLimitExceeded(status.failure())));
     }
 
     /** Thread-safe. */
@@ -55,13 +81,15 @@ final class ProjectorReplica {
         long durableCut = appliedCut;
         long scannedRowCount = 0;
         long totalRowCount = 0;
-        String failure = stages.isEmpty() ? describeMissingStages() : null;
+        SqlError failure = startFailure;
         for (StageReplica stage : stages) {
             StageReplica.Status status = stage.status();
-            appliedCut = Math.min(appliedCut, status.stage().completedCut());
+            appliedCut = Math.min(appliedCut, status.getCompletedCut());
             durableCut = Math.min(durableCut, status.durableCut());
-            scannedRowCount += status.tables().getScannedRowCount();
-            totalRowCount += status.tables().estimateTotalRowCount();
+            if (status.tables() != null) {
+                scannedRowCount += status.tables().getScannedRowCount();
+                totalRowCount += status.tables().estimateTotalRowCount();
+            }
             failure = failure != null ? failure : status.failure();
         }
         return new ReplicaProgress(
@@ -76,18 +104,11 @@ final class ProjectorReplica {
                 /* readCost= */ 0);
     }
 
-    private String describeMissingStages() {
-        return definition.needsRebuild() ? "an earlier release built its state" : "the query could not be compiled";
-    }
-
-    /** A defect in the compiler must fail one build. Halting would repeat on every projector node after each restart. */
-    private static List<CompiledStage> compileStages(DataflowDefinition definition) {
-        try {
-            return definition.needsRebuild() ? List.of() : DataflowCompiler.compile(definition);
-        } catch (RuntimeException e) {
-            LOG.error("Cannot compile dataflow {} of {}", definition.id(), definition.relationName(), e);
-            return List.of();
+    private static @Nullable SqlError findRefusal(DataflowDefinition definition, ReplicaAdmission.Decision decision) {
+        if (decision instanceof ReplicaAdmission.Quarantine(SqlError failure)) {
+            return failure;
         }
+        return definition.needsRebuild() ? ReplicaFailures.create("an earlier release built its state") : null;
     }
 
     private long toReportedCut(long cut) {

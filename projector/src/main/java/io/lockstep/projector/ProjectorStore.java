@@ -1,51 +1,94 @@
 package io.lockstep.projector;
 
 import io.lockstep.projector.stage.StageId;
-import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateReader;
+import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens the projector's state store, and discards it when it is corrupt: all of its content can be recomputed. */
-final class ProjectorStore {
+/** The projector's state store, which is replaced by an empty one after a failure: all of its content can be recomputed. */
+final class ProjectorStore implements StateStore {
     private static final Logger LOG = LoggerFactory.getLogger(ProjectorStore.class);
     private static final String NAME = "projector";
 
-    /** An empty store whose existence tells the next start to discard {@link #NAME}, which cannot be deleted in use. */
+    /** An empty store by which release 0.3.0 marked {@link #NAME} as corrupt. */
     private static final String CORRUPTION_MARKER = "projector-corrupt";
 
-    private ProjectorStore() {}
+    private final StateStoreFactory stores;
+    private volatile @Nullable StateStore delegate;
 
-    static StateStore open(StateStoreFactory stores) {
-        if (stores.listNames().contains(CORRUPTION_MARKER)) {
-            stores.delete(NAME);
-            stores.delete(CORRUPTION_MARKER);
-        }
+    /** Opens the store, which blocks. If that fails, so does every operation until {@link #replace}. */
+    ProjectorStore(StateStoreFactory stores) {
+        this.stores = stores;
         try {
-            return stores.openWithShortLivedValues(NAME);
+            delegate = stores.listNames().contains(CORRUPTION_MARKER) ? null : stores.openWithShortLivedValues(NAME);
         } catch (StorageException e) {
-            if (!e.isCorruption()) {
-                throw e;
-            }
-            LOG.warn("Discarding the corrupt state store {}", NAME, e);
-            stores.delete(NAME);
-            return stores.openWithShortLivedValues(NAME);
+            LOG.warn("Cannot open the state store {}", NAME, e);
         }
     }
 
-    static void haltOnFailure(NodeRuntime runtime, StateStoreFactory stores, Exception failure) {
-        if (failure instanceof StorageException storageFailure && storageFailure.isCorruption()) {
-            stores.open(CORRUPTION_MARKER).close();
+    /** Deletes the store and opens an empty one. Blocks. */
+    void replace() {
+        close();
+        stores.delete(NAME);
+        stores.delete(CORRUPTION_MARKER);
+        delegate = stores.openWithShortLivedValues(NAME);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return getDelegate().get(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+        getDelegate().scan(from, to, reverse, visitor);
+    }
+
+    @Override
+    public Batch newBatch() {
+        return getDelegate().newBatch();
+    }
+
+    @Override
+    public StateSnapshot openSnapshot() {
+        return getDelegate().openSnapshot();
+    }
+
+    @Override
+    public void flush() {
+        getDelegate().flush();
+    }
+
+    @Override
+    public void reclaimSpace(byte[] from, byte[] to) {
+        getDelegate().reclaimSpace(from, to);
+    }
+
+    @Override
+    public void close() {
+        StateStore closed = delegate;
+        delegate = null;
+        if (closed != null) {
+            closed.close();
         }
-        runtime.halt(failure);
+    }
+
+    private StateStore getDelegate() {
+        StateStore store = delegate;
+        if (store == null) {
+            throw new StorageException("state store " + NAME + " is not open", false, null);
+        }
+        return store;
     }
 
     /** Returns the prefix of every stage that has stored keys. */

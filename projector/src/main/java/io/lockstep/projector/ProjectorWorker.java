@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Sets;
 import io.lockstep.projector.input.ShardInputs;
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.stage.StageId;
@@ -16,6 +17,8 @@ import io.lockstep.projector.state.StoreWriter;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.protocol.stream.StreamSubscriber;
@@ -23,12 +26,12 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.sql.SqlError;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StorageException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +39,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs and checkpoints the dataflow partitions of one event loop. */
 final class ProjectorWorker {
@@ -50,14 +54,18 @@ final class ProjectorWorker {
     /** Lets the requested checkpoints be written first, so that one flush makes them all durable. */
     private static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+    private static final long DELETION_POLL_NANOS = MILLISECONDS.toNanos(10);
+    private static final long DISK_SPACE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
     private static final long OUTPUT_RETENTION_BYTES = 2L << 30;
 
     /** What the workers of a node share. {@code dirtyBudgetBytes} applies to each of them. */
     record Resources(
             NodeRuntime runtime,
             ClusterView cluster,
+            ReplicaAdmission admission,
             StateStore store,
             CacheBudget cacheBudget,
+            ProjectorMemory memory,
             long dirtyBudgetBytes,
             Consumer<Exception> onStoreFailure) {}
 
@@ -66,6 +74,7 @@ final class ProjectorWorker {
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final ClusterView cluster;
+    private final ReplicaAdmission admission;
     private final StateStore store;
     private final ProjectorServices services;
     private final int index;
@@ -74,6 +83,11 @@ final class ProjectorWorker {
     private final Set<PartitionId> deletingPartitions = new HashSet<>();
     private volatile List<ProjectorReplica> publishedReplicas = List.of();
     private volatile boolean isStarted;
+    private volatile boolean hasWaitingReplicas;
+
+    /** Set while the store is being replaced. */
+    private @Nullable SqlError storeFailure;
+
     private long intervalCount;
     private long usableDiskBytes = Long.MAX_VALUE;
 
@@ -82,6 +96,7 @@ final class ProjectorWorker {
         this.workerCount = workerCount;
         runtime = resources.runtime();
         cluster = resources.cluster();
+        admission = resources.admission();
         store = resources.store();
         loop = runtime.loop(Service.PROJECTOR.lane() + index);
         services = createServices(resources, Service.PROJECTOR.lane() + index);
@@ -95,7 +110,7 @@ final class ProjectorWorker {
 
     /** Thread-safe. */
     boolean isCaughtUp() {
-        return isStarted && publishedReplicas.stream().allMatch(ProjectorReplica::isCaughtUp);
+        return isStarted && !hasWaitingReplicas && publishedReplicas.stream().allMatch(ProjectorReplica::isCaughtUp);
     }
 
     /** Thread-safe. */
@@ -111,12 +126,46 @@ final class ProjectorWorker {
         });
     }
 
+    /** Stops all replicas, and runs {@code onIdle} on this worker's loop once none uses the store. Thread-safe. */
+    void suspend(Exception cause, Runnable onIdle) {
+        loop.execute(() -> {
+            stopReplicas(cause);
+            awaitDeletions(onIdle);
+        });
+    }
+
+    /** Starts the replicas again after {@link #suspend}. Thread-safe. */
+    void resume() {
+        loop.execute(() -> {
+            storeFailure = null;
+            applyPlacement();
+        });
+    }
+
+    private void stopReplicas(Exception cause) {
+        if (storeFailure == null) {
+            storeFailure = ReplicaFailures.convert(cause);
+            applyPlacement();
+        }
+    }
+
+    private void awaitDeletions(Runnable onIdle) {
+        if (deletingPartitions.isEmpty()) {
+            services.stages().writer().runAfterPendingWrites(onIdle);
+        } else {
+            loop.schedule(DELETION_POLL_NANOS, () -> awaitDeletions(onIdle));
+        }
+    }
+
     private ProjectorServices createServices(Resources resources, int lane) {
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
         var cache = new StateCache(store, resources.cacheBudget());
         var publisher = new StreamPublisher(rpc.endpoint());
         var scheduler = new StageScheduler(loop, cache, publisher, resources.dirtyBudgetBytes());
-        var writer = new StoreWriter(loop, store, resources.onStoreFailure());
+        var writer = new StoreWriter(loop, store, failure -> {
+            stopReplicas(failure);
+            resources.onStoreFailure().accept(failure);
+        });
         return new ProjectorServices(
                 cluster,
                 rpc,
@@ -128,8 +177,15 @@ final class ProjectorWorker {
                         publisher,
                         scheduler,
                         OUTPUT_RETENTION_BYTES,
+                        resources.memory().getMaxValueBytes(),
                         () -> usableDiskBytes),
-                new ShardInputs(runtime, lane, cluster, resources.dirtyBudgetBytes(), scheduler::wake),
+                new ShardInputs(
+                        runtime,
+                        lane,
+                        cluster,
+                        resources.memory().input(),
+                        resources.dirtyBudgetBytes(),
+                        scheduler::wake),
                 new StreamSubscriber(runtime.network(), lane, cluster),
                 resources.onStoreFailure());
     }
@@ -137,32 +193,57 @@ final class ProjectorWorker {
     private void start() {
         cluster.addCutListener(loop, services.stages().scheduler()::wake);
         cluster.addMetadataListener(loop, this::applyPlacement);
+        admission.addListener(loop, this::applyPlacement);
+        applyPlacement();
         try {
-            applyPlacement();
             deleteOrphanedState();
         } catch (StorageException e) {
             services.onStoreFailure().accept(e);
-            return;
         }
         isStarted = true;
+        measureDiskSpace();
         loop.schedule(CHECKPOINT_INTERVAL_NANOS, this::requestCheckpoints);
     }
 
     private void applyPlacement() {
-        Set<PartitionId> removed = new LinkedHashSet<>(replicas.keySet());
+        Map<PartitionId, Dataflow> placed = listPlacedPartitions();
+        for (PartitionId id : List.copyOf(replicas.keySet())) {
+            Dataflow dataflow = placed.get(id);
+            if (dataflow == null
+                    || !getDecision(dataflow)
+                            .equals(requireNonNull(replicas.get(id)).decision())) {
+                deleteReplica(id);
+            }
+        }
+        placed.forEach((id, dataflow) -> {
+            ReplicaAdmission.Decision decision = getDecision(dataflow);
+            if (!(decision instanceof ReplicaAdmission.Wait) && !deletingPartitions.contains(id)) {
+                replicas.computeIfAbsent(id, _ -> new ProjectorReplica(dataflow, id.partition(), decision, services));
+            }
+        });
+        publishedReplicas = List.copyOf(replicas.values());
+        hasWaitingReplicas = placed.values().stream()
+                .anyMatch(dataflow -> dataflow.state() == Dataflow.State.ACTIVE
+                        && getDecision(dataflow) instanceof ReplicaAdmission.Wait);
+    }
+
+    private Map<PartitionId, Dataflow> listPlacedPartitions() {
+        Map<PartitionId, Dataflow> placed = new LinkedHashMap<>();
         for (Dataflow dataflow : cluster.metadata().dataflows().values()) {
             for (int partition = 0; partition < dataflow.projectorNodeIds().size(); partition++) {
-                PartitionId id = new PartitionId(dataflow.id(), partition);
                 if (computeIndex(dataflow.id(), partition, workerCount) == index
-                        && dataflow.projectorNodeIds().get(partition).contains(runtime.nodeId())
-                        && !deletingPartitions.contains(id)) {
-                    replicas.computeIfAbsent(id, _ -> new ProjectorReplica(dataflow, id.partition(), services));
-                    removed.remove(id);
+                        && dataflow.projectorNodeIds().get(partition).contains(runtime.nodeId())) {
+                    placed.put(new PartitionId(dataflow.id(), partition), dataflow);
                 }
             }
         }
-        removed.forEach(this::deleteReplica);
-        publishedReplicas = List.copyOf(replicas.values());
+        return placed;
+    }
+
+    private ReplicaAdmission.Decision getDecision(Dataflow dataflow) {
+        return storeFailure != null
+                ? new ReplicaAdmission.Quarantine(storeFailure)
+                : admission.getDecision(dataflow.definition());
     }
 
     private void deleteReplica(PartitionId id) {
@@ -173,12 +254,15 @@ final class ProjectorWorker {
         });
     }
 
+    /** Deletes the stored stages that neither run nor wait for their admission. */
     private void deleteOrphanedState() {
+        Set<PartitionId> waiting = Sets.difference(listPlacedPartitions().keySet(), replicas.keySet());
         Set<ByteKey> orphans = new TreeSet<>(ProjectorStore.listStagePrefixes(store));
         listStages().forEach(stage -> orphans.remove(new ByteKey(stage.id().toPrefix())));
         orphans.removeIf(prefix -> {
             StageId id = StageId.fromPrefix(prefix.bytes());
-            return computeIndex(id.dataflowId(), id.partition(), workerCount) != index;
+            return computeIndex(id.dataflowId(), id.partition(), workerCount) != index
+                    || waiting.contains(new PartitionId(id.dataflowId(), id.partition()));
         });
         StoreUpdate update = new StoreUpdate();
         orphans.forEach(prefix -> update.deletePrefix(prefix.bytes()));
@@ -193,10 +277,18 @@ final class ProjectorWorker {
                 .filter(stage -> !stage.hasDurableCheckpoint()
                         || (intervalCount + stage.id().dataflowId()) % INTERVALS_PER_CHECKPOINT == 0)
                 .forEach(stage -> stage.requestCheckpoint(firstNeededCut));
+        listStages().forEach(StageReplica::reportSlowStep);
         services.stages().publisher().expireSubscribers();
-        loop.runBlocking(
-                runtime.disk()::usableBytes, byteCount -> usableDiskBytes = byteCount, _ -> usableDiskBytes = 0);
+
         loop.schedule(FLUSH_DELAY_NANOS, this::flushCheckpoints);
+    }
+
+    private void measureDiskSpace() {
+        Consumer<Long> onMeasured = byteCount -> {
+            usableDiskBytes = byteCount;
+            loop.schedule(DISK_SPACE_INTERVAL_NANOS, this::measureDiskSpace);
+        };
+        loop.runBlocking(runtime.disk()::usableBytes, onMeasured, _ -> onMeasured.accept(0L));
     }
 
     private void flushCheckpoints() {

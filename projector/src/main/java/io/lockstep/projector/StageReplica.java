@@ -1,6 +1,8 @@
 package io.lockstep.projector;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.projector.compiler.CompiledStage;
 import io.lockstep.projector.compiler.OperatorResources;
@@ -9,21 +11,26 @@ import io.lockstep.projector.input.ShardSet;
 import io.lockstep.projector.input.TableInput;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
-import io.lockstep.projector.operator.StepContext;
+import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.stage.RowReceiver;
 import io.lockstep.projector.stage.Stage;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.projector.stage.ViewChangeRelay;
 import io.lockstep.projector.state.StageState;
-import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ReplicaFailures;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.protocol.stream.Subscription;
 import io.lockstep.protocol.transfer.CheckpointDownload;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.StorageException;
 import java.util.List;
@@ -35,31 +42,42 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one stage running on this node. If the stage cannot continue, it reports why and copies a sibling's checkpoint;
- * if no sibling can continue either, the controller rebuilds the dataflow.
+ * Keeps one stage running on this node. If the stage cannot continue, it reports why, drops its state and copies a
+ * sibling's checkpoint; if no sibling can continue either, the controller rebuilds the dataflow.
  */
 final class StageReplica implements OperatorResources {
     private static final Logger LOG = LoggerFactory.getLogger(StageReplica.class);
     private static final long COPY_RETRY_NANOS = MILLISECONDS.toNanos(500);
+    private static final int SLOW_STEP_SECONDS = 20;
 
     private final StageId id;
     private final DataflowDefinition definition;
     private final CompiledStage compiled;
     private final ProjectorServices services;
-    private Stage stage;
-    private TableInput tables;
-    private volatile Status status;
-    private boolean isRunning;
+    private final RetryBackoff backoff = new RetryBackoff();
+
+    /** Null while the stage does not run, which frees its operators. */
+    private @Nullable Stage stage;
+
+    private @Nullable TableInput tables;
+    private volatile Status status = new Status(null, null, ReplicaProgress.NO_CUT, null);
     private boolean isCopying;
     private @Nullable Runnable onDeleted;
     private int copyAttemptCount;
 
+    /** A sibling's checkpoint must have reached this cut to get past the failure. */
+    private long minimumCopiedCut;
+
     /** What other threads may read. */
     record Status(
-            Stage stage,
-            TableInput tables,
+            @Nullable Stage stage,
+            @Nullable TableInput tables,
             long durableCut,
-            @Nullable String failure) {}
+            @Nullable SqlError failure) {
+        long getCompletedCut() {
+            return stage == null ? ReplicaProgress.NO_CUT : stage.completedCut();
+        }
+    }
 
     StageReplica(DataflowDefinition definition, int partition, CompiledStage compiled, ProjectorServices services) {
         this.id = new StageId(definition.id(), partition, compiled.index());
@@ -82,27 +100,47 @@ final class StageReplica implements OperatorResources {
     }
 
     void requestCheckpoint(long firstNeededCut) {
-        stage.requestCheckpoint(firstNeededCut);
+        if (stage != null) {
+            stage.requestCheckpoint(firstNeededCut);
+        }
+    }
+
+    /** Reports a step of an active dataflow that has run for so long that a rebuild may finish earlier. */
+    void reportSlowStep() {
+        if (stage == null || stage.hasFailed()) {
+            return;
+        }
+        Dataflow dataflow = services.cluster().metadata().dataflows().get(definition.id());
+        boolean isSlow = stage.getStepRunningNanos() > SECONDS.toNanos(SLOW_STEP_SECONDS)
+                && dataflow != null
+                && dataflow.state() == Dataflow.State.ACTIVE
+                && !stage.isInitialStep();
+        publishStatus(
+                status.durableCut(),
+                isSlow ? ReplicaFailures.createSlowStep(stage.completedCut() + 1, SLOW_STEP_SECONDS) : null);
     }
 
     /** Returns what to run once a flush that starts now has finished, or null if this stage needs none. */
     @Nullable
     Runnable prepareFlush() {
-        long writtenCut = stage.getWrittenCheckpointCut();
+        Stage flushed = stage;
+        long writtenCut = flushed == null ? ReplicaProgress.NO_CUT : flushed.getWrittenCheckpointCut();
         if (writtenCut <= status.durableCut()) {
             return null;
         }
-        return () -> publishStatus(Math.max(writtenCut, status.durableCut()), status.failure());
+        return () -> {
+            if (Objects.equals(stage, flushed)) {
+                publishStatus(Math.max(writtenCut, status.durableCut()), status.failure());
+            }
+        };
     }
 
     /** Stops the stage and deletes its stored state. */
     void delete(Runnable onFinished) {
         onDeleted = onFinished;
-        stopStage();
+        long spilledBytes = stopStage();
         if (!isCopying) {
-            StoreUpdate update = new StoreUpdate();
-            update.deletePrefix(id.toPrefix());
-            services.stages().writer().write(update, onFinished);
+            services.stages().writer().deletePrefix(id.toPrefix(), spilledBytes, onFinished);
         }
     }
 
@@ -112,33 +150,33 @@ final class StageReplica implements OperatorResources {
     }
 
     @Override
-    public StepContext context() {
-        return stage;
+    public Stage context() {
+        return requireNonNull(stage);
     }
 
     @Override
     public StageState state() {
-        return stage.state();
+        return context().state();
     }
 
     @Override
     public Operator openTable(Table table, int[] columns) {
-        return tables.addSource(table, columns);
+        return requireNonNull(tables).addSource(table, columns);
     }
 
     @Override
     public Operator openExchange(int producerStage, int columnCount) {
-        return stage.addInput(new RowReceiver(stage, subscribeToStage(producerStage), columnCount));
+        return context().addInput(new RowReceiver(context(), subscribeToStage(producerStage), columnCount));
     }
 
     @Override
     public Operator openRelay(int producerStage, Consumer<EncodedChange> sink) {
-        return stage.addInput(new ViewChangeRelay(stage, subscribeToStage(producerStage), sink));
+        return context().addInput(new ViewChangeRelay(context(), subscribeToStage(producerStage), sink));
     }
 
     @Override
     public Consumer<EncodedChange> viewOutput() {
-        return stage::writeViewChange;
+        return context()::writeViewChange;
     }
 
     private List<Subscription> subscribeToStage(int producerStage) {
@@ -148,65 +186,98 @@ final class StageReplica implements OperatorResources {
     }
 
     private Subscription subscribe(StreamId streamId) {
+        Stage consumer = context();
         var listener = new StreamSubscriber.Listener() {
             @Override
             public void onFramesAvailable() {
-                services.stages().scheduler().wake(stage);
+                services.stages().scheduler().wake(consumer);
             }
 
             @Override
             public void onPositionNotRetained() {
                 onFailure(new InputUnavailableException(
-                        streamId + " no longer has the cut after " + stage.completedCut()));
+                        streamId + " no longer has the cut after " + consumer.completedCut()));
             }
         };
         return services.subscriber()
                 .subscribe(
                         streamId,
-                        stage.completedCut(),
+                        consumer.completedCut(),
                         () -> services.getReplicaNodeIds(definition.id(), streamId.producerPartition()),
                         listener);
     }
 
     private void startStage() {
         Cut startCut = definition.startCut();
-        stage = new Stage(
-                id, startCut.number(), compiled.routing().apply(id.partition()), services.stages(), this::onFailure);
-        var shards = new ShardSet(id.partition(), definition.projectorPartitions(), startCut.shardCount());
-        tables = new TableInput(stage, services.shardInputs(), shards, startCut);
-        stage.addInput(tables);
-        stage.start(compiled.factory().apply(this));
-        isRunning = true;
-        status = new Status(stage, tables, stage.completedCut(), null);
-    }
-
-    private void stopStage() {
-        if (isRunning) {
-            isRunning = false;
-            stage.close();
+        try {
+            stage = new Stage(
+                    id,
+                    startCut.number(),
+                    compiled.routing().apply(id.partition()),
+                    services.stages(),
+                    this::onFailure);
+            if (definition.hasInlineLongValues()) {
+                stage.state().markInlineLongValues();
+            }
+            var shards = new ShardSet(id.partition(), definition.projectorPartitions(), startCut.shardCount());
+            tables = stage.addInput(new TableInput(stage, services.shardInputs(), shards, startCut));
+            stage.start(compiled.factory().apply(this));
+            publishStatus(stage.completedCut(), null);
+        } catch (RuntimeException | StackOverflowError e) {
+            onFailure(e);
         }
     }
 
-    private void publishStatus(long durableCut, @Nullable String failure) {
+    /** Returns how much the unfinished step has spilled. */
+    private long stopStage() {
+        Stage stopped = stage;
+        if (stopped == null) {
+            return 0;
+        }
+        stage = null;
+        tables = null;
+        stopped.close();
+        return stopped.getSpilledBytes();
+    }
+
+    private void publishStatus(long durableCut, @Nullable SqlError failure) {
         status = new Status(stage, tables, durableCut, failure);
     }
 
-    private void onFailure(RuntimeException cause) {
-        if (cause instanceof StorageException) {
-            services.onStoreFailure().accept(cause);
-        } else if (status.failure() == null) {
-            LOG.warn(
-                    "{} of {} cannot continue after cut {}",
-                    id,
-                    definition.relationName(),
-                    stage.completedCut(),
-                    cause);
-            publishStatus(status.durableCut(), Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
-            services.loop().execute(() -> {
-                stopStage();
-                services.stages().writer().runAfterPendingWrites(this::copyFromSibling);
-            });
+    /** Drops the stage and its stored state, which may be the cause, in a later task. */
+    private void onFailure(Throwable cause) {
+        if (stage != null && !stage.markFailed()) {
+            return;
         }
+        minimumCopiedCut = stage == null ? definition.startCut().number() : stage.completedCut() + 1;
+        LOG.warn(
+                "Dropping {} of {}, which cannot compute cut {}",
+                id,
+                definition.relationName(),
+                minimumCopiedCut,
+                cause);
+        status = new Status(
+                null,
+                null,
+                ReplicaProgress.NO_CUT,
+                cause instanceof ValueTooLargeException
+                        ? new SqlError(SqlState.OUT_OF_MEMORY, requireNonNull(cause.getMessage()))
+                        : ReplicaFailures.convert(cause));
+        if (cause instanceof StorageException storageFailure) {
+            services.onStoreFailure().accept(storageFailure);
+        }
+        EventLoop loop = services.loop();
+        loop.execute(() -> {
+            if (onDeleted == null) {
+                services.stages()
+                        .writer()
+                        .deletePrefix(
+                                id.toPrefix(),
+                                stopStage(),
+                                () -> loop.schedule(
+                                        backoff.computeNextDelayNanos(loop.nowNanos()), this::copyFromSibling));
+            }
+        });
     }
 
     private void copyFromSibling() {
@@ -227,7 +298,7 @@ final class StageReplica implements OperatorResources {
                 sibling,
                 services.stages().store(),
                 id.toPrefix(),
-                stage.completedCut() + 1,
+                minimumCopiedCut,
                 this::onCopyFinished);
     }
 
@@ -236,8 +307,8 @@ final class StageReplica implements OperatorResources {
         if (onDeleted != null) {
             delete(onDeleted);
         } else if (isComplete) {
+            LOG.info("{} resumes from a sibling's checkpoint", id);
             startStage();
-            LOG.info("{} resumes from a sibling's checkpoint at cut {}", id, stage.completedCut());
         } else {
             services.loop().schedule(COPY_RETRY_NANOS, this::copyFromSibling);
         }

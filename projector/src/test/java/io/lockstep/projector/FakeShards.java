@@ -145,7 +145,7 @@ final class FakeShards {
                     .toList();
             boolean isTruncated = sentIndex < truncatedIndexes[demand.shardId()];
             var range = new ShardMessage.StreamRange(
-                    demand.subscriptionId(), demand.epoch(), sentIndex, log.size(), entries, -1, isTruncated);
+                    demand.subscriptionId(), demand.epoch(), sentIndex, log.size(), entries, -1, isTruncated, 0);
             rpc.endpoint().send(subscriber, new ShardMessage.StreamRanges(List.of(range)));
             sentIndex = isTruncated ? sentIndex : log.size();
         }

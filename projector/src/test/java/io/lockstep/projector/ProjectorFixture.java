@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import io.lockstep.projector.input.InputMemory;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Cut;
@@ -12,6 +13,7 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.cluster.MutableClusterView;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.NodeRuntime;
@@ -40,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -102,8 +105,21 @@ final class ProjectorFixture {
 
     void startProjector(int nodeId, int loopCount) {
         SimulatedNode node = simulation.node(nodeId);
-        var host = new ProjectorHost(node.start(loopCount), node.stateStores(), cluster, memoryBytes);
+        var host = new ProjectorHost(
+                node.start(loopCount), node.stateStores(), cluster, ReplicaAdmission.UNRESTRICTED, createMemory());
         progressSources.put(nodeId, host::listProgress);
+    }
+
+    private ProjectorMemory createMemory() {
+        Function<String, MemoryPool> pools = name -> new MemoryPool(name, memoryBytes / 8);
+        return new ProjectorMemory(
+                memoryBytes,
+                new InputMemory(
+                        pools.apply("entries"),
+                        pools.apply("cuts"),
+                        pools.apply("spilled_pages"),
+                        pools.apply("scan_pages"),
+                        pools.apply("wide_scan_pages")));
     }
 
     List<ReplicaProgress> getProgress(int nodeId) {

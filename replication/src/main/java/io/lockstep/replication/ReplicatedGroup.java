@@ -7,6 +7,9 @@ import java.util.function.Consumer;
 public interface ReplicatedGroup {
     int NO_LEADER = -1;
 
+    /** By how much a read of several entries may exceed its limit. */
+    int MAX_READ_EXCESS_BYTES = 64 << 10;
+
     /** Returns true from {@link StateMachine#onLeadershipGained} until {@link StateMachine#onLeadershipLost}. */
     boolean isLeader();
 
@@ -55,6 +58,9 @@ public interface ReplicatedGroup {
 
     /** Returns the lowest index that {@link #readEntries} can return. */
     long firstRetainedIndex();
+
+    /** Returns an upper bound of the payload size at {@code index}, or 0 if the log does not have that entry. */
+    int getEntryBytes(long index);
 
     /**
      * Reads a prefix of the committed entries {@code [fromIndex, toIndex]}: at least one, then up to about {@code

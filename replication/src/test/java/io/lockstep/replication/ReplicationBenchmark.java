@@ -77,6 +77,7 @@ public final class ReplicationBenchmark {
                 1,
                 new SystemDisk(directory.resolve(Integer.toString(nodeId))),
                 new MemoryPool("computations", 0),
+                new MemoryPool("large_arrays", 64 << 20),
                 new SimpleMeterRegistry());
         NODE_IDS.forEach(peerId -> runtime.network().setPeerAddress(peerId, "127.0.0.1:" + (firstPort + peerId)));
         RaftHost host = RaftHost.open(

@@ -1,5 +1,6 @@
 package io.lockstep.runtime;
 
+import io.lockstep.runtime.memory.LargeArrays;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,8 @@ public interface NodeRuntime {
     Disk disk();
 
     MeterRegistry metrics();
+
+    LargeArrays largeArrays();
 
     /** Returns the thread-safe source of values that clients must not predict: salts, nonces, cancel keys and UUIDs. */
     RandomGenerator secretRandom();

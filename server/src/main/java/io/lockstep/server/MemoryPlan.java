@@ -30,6 +30,12 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         AUDIT,
         CLIENT_MESSAGES,
         COMPUTATIONS,
+        LARGE_ARRAYS,
+        PROJECTOR_CUTS,
+        PROJECTOR_ENTRIES,
+        PROJECTOR_SCAN_PAGES,
+        PROJECTOR_SPILLED_PAGES,
+        PROJECTOR_WIDE_SCAN_PAGES,
         QUERY_OPERATORS,
     }
 
@@ -74,6 +80,11 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
                 case AUDIT -> auditBytes();
                 case CLIENT_MESSAGES -> Math.max(getBudget(Role.GATEWAY) / 4, 2L * PgConnection.MAX_MESSAGE_BYTES);
                 case COMPUTATIONS -> Math.max(getBudget(Role.GATEWAY) / 2, 104L << 20);
+                case LARGE_ARRAYS -> heapBytes() / 5;
+                case PROJECTOR_CUTS -> getBudget(Role.PROJECTOR) / 4;
+                case PROJECTOR_SCAN_PAGES -> getBudget(Role.PROJECTOR) / 8;
+                case PROJECTOR_ENTRIES, PROJECTOR_SPILLED_PAGES, PROJECTOR_WIDE_SCAN_PAGES ->
+                    getBudget(Role.PROJECTOR) / 16;
                 case QUERY_OPERATORS -> getBudget(Role.GATEWAY) / 2;
             };
         }

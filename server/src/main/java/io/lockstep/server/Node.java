@@ -8,6 +8,8 @@ import io.lockstep.controller.ControllerHost;
 import io.lockstep.gateway.Gateway;
 import io.lockstep.gateway.lane.GatewayMemory;
 import io.lockstep.projector.ProjectorHost;
+import io.lockstep.projector.ProjectorMemory;
+import io.lockstep.projector.input.InputMemory;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
@@ -33,6 +35,7 @@ public final class Node {
     private final ShardLanes shardLanes;
     private volatile @Nullable ControllerHost controller;
     private volatile @Nullable Gateway gateway;
+    private volatile @Nullable CrashLoopGuard crashLoopGuard;
     private volatile boolean isShuttingDown;
 
     private Node(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config) throws IOException {
@@ -70,6 +73,7 @@ public final class Node {
         if (controller == null) {
             onFinished.run();
         } else {
+            requireNonNull(crashLoopGuard).recordShutdown();
             GracefulShutdown.start(
                     runtime,
                     controller.clusterView(),
@@ -99,9 +103,10 @@ public final class Node {
         if (config.hasRole(Role.SHARD)) {
             shardLanes.startShards(stores, cluster, reporter, config.memory().getBudget(Role.SHARD));
         }
+        var guard = new CrashLoopGuard(runtime, cluster, joined::listProgress);
+        crashLoopGuard = guard;
         if (config.hasRole(Role.PROJECTOR)) {
-            ProjectorHost projector =
-                    new ProjectorHost(runtime, stores, cluster, config.memory().getBudget(Role.PROJECTOR));
+            ProjectorHost projector = new ProjectorHost(runtime, stores, cluster, guard, createProjectorMemory());
             reporter.addProgressSource(projector::listProgress);
             reporter.addCaughtUpCondition(projector::isCaughtUp);
         }
@@ -116,6 +121,17 @@ public final class Node {
                         createPool(MemoryPlan.Pool.QUERY_OPERATORS), createPool(MemoryPlan.Pool.CLIENT_MESSAGES)),
                 config.tuning());
         controller = joined;
+    }
+
+    private ProjectorMemory createProjectorMemory() {
+        return new ProjectorMemory(
+                config.memory().getBudget(Role.PROJECTOR),
+                new InputMemory(
+                        createPool(MemoryPlan.Pool.PROJECTOR_ENTRIES),
+                        createPool(MemoryPlan.Pool.PROJECTOR_CUTS),
+                        createPool(MemoryPlan.Pool.PROJECTOR_SPILLED_PAGES),
+                        createPool(MemoryPlan.Pool.PROJECTOR_SCAN_PAGES),
+                        createPool(MemoryPlan.Pool.PROJECTOR_WIDE_SCAN_PAGES)));
     }
 
     private MemoryPool createPool(MemoryPlan.Pool pool) {

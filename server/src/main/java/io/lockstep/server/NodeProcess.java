@@ -63,6 +63,10 @@ public final class NodeProcess {
                             .shares()
                             .createPool(MemoryPlan.Pool.COMPUTATIONS)
                             .registerMetrics(metrics),
+                    config.memory()
+                            .shares()
+                            .createPool(MemoryPlan.Pool.LARGE_ARRAYS)
+                            .registerMetrics(metrics),
                     metrics);
             config.seeds().forEach(runtime.network()::setPeerAddress);
             // By default RocksDB unpacks into a new temporary file, which every crash would leave behind.

@@ -109,7 +109,7 @@ final class ShardReplica implements StateMachine {
     @Override
     public void apply(LogEntry entry) {
         state.apply(entry);
-        context.writer().markDirty(state, entry.payload().length);
+        context.writer().markDirty(state, entry.payload());
         if (leader != null) {
             leader.onApplied();
         }
@@ -166,7 +166,7 @@ final class ShardReplica implements StateMachine {
 
     @Override
     public SnapshotReader openSnapshot() {
-        return new SnapshotExport(context.endpoint().loop(), context.store(), context.writer(), state);
+        return new SnapshotExport(context.store(), context.writer(), state);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -26,6 +27,9 @@ public final class SimulatedProcess implements NodeRuntime {
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
     private final ProcessEndpoints endpoints;
     private final MeterRegistry metrics = new SimpleMeterRegistry();
+    /** Small, so that simulations of wide rows wait for it. */
+    private final LargeArrays largeArrays = new LargeArrays(new MemoryPool("large_arrays", 1 << 20));
+
     private boolean running = true;
 
     SimulatedProcess(Simulation simulation, SimulatedNode node, int loopCount) {
@@ -65,6 +69,11 @@ public final class SimulatedProcess implements NodeRuntime {
     @Override
     public MeterRegistry metrics() {
         return metrics;
+    }
+
+    @Override
+    public LargeArrays largeArrays() {
+        return largeArrays;
     }
 
     @Override

@@ -136,6 +136,7 @@ public final class KeyCodec {
     }
 
     private static void writeString(ByteWriter output, byte[] bytes) {
+        output.reserve(bytes.length + 2);
         output.writeByte(STRING);
         for (byte next : bytes) {
             if (next == TERMINATOR || next == ESCAPE) {

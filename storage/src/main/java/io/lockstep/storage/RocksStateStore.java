@@ -3,7 +3,9 @@ package io.lockstep.storage;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,11 @@ final class RocksStateStore implements StateStore {
     }
 
     @Override
+    public void reclaimSpace(byte[] from, byte[] to) {
+        runNative(() -> database.compactRange(from, to));
+    }
+
+    @Override
     public void close() {
         closeLock.writeLock().lock();
         try {
@@ -151,6 +158,10 @@ final class RocksStateStore implements StateStore {
         T call() throws RocksDBException;
     }
 
+    private interface DeferredChange {
+        void addTo(WriteBatch batch) throws RocksDBException;
+    }
+
     private interface NativeAction {
         void run() throws RocksDBException;
     }
@@ -164,10 +175,16 @@ final class RocksStateStore implements StateStore {
         private static final int TYPE_DELETION = 0x0;
         private static final int TYPE_VALUE = 0x1;
         private static final int TYPE_RANGE_DELETION = 0xF;
+        private static final int MAX_SERIALIZED_BYTES = 4_000_000;
 
         private final ByteWriter output = new ByteWriter(1024);
         private int recordCount;
         private boolean hasRangeDeletion;
+
+        /** The changes beyond {@link #MAX_SERIALIZED_BYTES}, which are passed one by one so that the heap holds no copy. */
+        private final List<DeferredChange> deferredChanges = new ArrayList<>();
+
+        private long deferredBytes;
 
         SerializedBatch() {
             output.setSize(Long.BYTES + Integer.BYTES);
@@ -175,22 +192,47 @@ final class RocksStateStore implements StateStore {
 
         @Override
         public void put(byte[] key, byte[] value) {
-            startRecord(TYPE_VALUE, key);
-            output.writeLengthPrefixed(value);
+            put(key, value, 0, value.length);
+        }
+
+        @Override
+        public void put(byte[] key, byte[] array, int offset, int length) {
+            if (shouldDefer(key.length + length)) {
+                deferredChanges.add(batch -> batch.put(
+                        key, length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length)));
+            } else {
+                startRecord(TYPE_VALUE, key);
+                output.writeLengthPrefixed(array, offset, length);
+            }
         }
 
         @Override
         public void delete(byte[] key) {
-            startRecord(TYPE_DELETION, key);
+            if (shouldDefer(key.length)) {
+                deferredChanges.add(batch -> batch.delete(key));
+            } else {
+                startRecord(TYPE_DELETION, key);
+            }
         }
 
         @Override
         public void deleteRange(byte[] from, byte[] to) {
-            if (Arrays.compareUnsigned(from, to) < 0) {
-                hasRangeDeletion = true;
+            if (Arrays.compareUnsigned(from, to) >= 0) {
+                return;
+            }
+            hasRangeDeletion = true;
+            if (shouldDefer(from.length + to.length)) {
+                deferredChanges.add(batch -> batch.deleteRange(from, to));
+            } else {
                 startRecord(TYPE_RANGE_DELETION, from);
                 output.writeLengthPrefixed(to);
             }
+        }
+
+        private boolean shouldDefer(int byteCount) {
+            boolean defers = !deferredChanges.isEmpty() || output.size() + byteCount > MAX_SERIALIZED_BYTES;
+            deferredBytes += defers ? byteCount : 0;
+            return defers;
         }
 
         private void startRecord(int type, byte[] key) {
@@ -201,14 +243,19 @@ final class RocksStateStore implements StateStore {
 
         @Override
         public long sizeBytes() {
-            return (long) output.size() - Long.BYTES - Integer.BYTES;
+            return deferredBytes + output.size() - Long.BYTES - Integer.BYTES;
         }
 
         @Override
         public void write() {
             output.setInt(Long.BYTES, Integer.reverseBytes(recordCount));
             try (WriteBatch batch = new WriteBatch(output.toByteArray())) {
-                runNative(() -> database.write(hasRangeDeletion ? writeOptions : hintedWriteOptions, batch));
+                runNative(() -> {
+                    for (DeferredChange change : deferredChanges) {
+                        change.addTo(batch);
+                    }
+                    database.write(hasRangeDeletion ? writeOptions : hintedWriteOptions, batch);
+                });
             }
         }
     }
@@ -227,6 +274,10 @@ final class RocksStateStore implements StateStore {
         public boolean test(RocksIterator iterator) {
             int length = iterator.value(buffer);
             if (length > buffer.length) {
+                if (!visitor.acceptsLength(length)) {
+                    refusedKey = iterator.key();
+                    return false;
+                }
                 buffer = iterator.value();
             }
             refusedKey = visitor.visit(buffer, length) ? null : iterator.key();

@@ -11,6 +11,11 @@ public interface StateSnapshot extends StateReader, AutoCloseable {
     interface ValueVisitor {
         /** Returns false to refuse the value and end the scan. */
         boolean visit(byte[] buffer, int length);
+
+        /** Returns false if {@link #visit} would refuse a value of {@code length} bytes, which then need not be copied. */
+        default boolean acceptsLength(int length) {
+            return true;
+        }
     }
 
     /**

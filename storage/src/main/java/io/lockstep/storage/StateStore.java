@@ -1,5 +1,7 @@
 package io.lockstep.storage;
 
+import java.util.Arrays;
+
 /** A sorted map with no log of its own: a crash keeps a prefix of the batches, at least up to the last flush. */
 public interface StateStore extends StateReader, AutoCloseable {
     /** Returns an empty batch, for use by one thread at a time. An unwritten batch needs no clean-up. */
@@ -10,12 +12,20 @@ public interface StateStore extends StateReader, AutoCloseable {
     /** Blocks until every batch written before the call is durable. */
     void flush();
 
+    /** Frees the disk space of the deleted keys in {@code [from, to)} now. Blocks, possibly for a whole compaction. */
+    default void reclaimSpace(byte[] from, byte[] to) {}
+
     @Override
     void close();
 
     /** Changes that apply atomically and in order. */
     interface Batch {
         void put(byte[] key, byte[] value);
+
+        /** Puts a range of {@code array}. No array may change before {@link #write}. */
+        default void put(byte[] key, byte[] array, int offset, int length) {
+            put(key, Arrays.copyOfRange(array, offset, offset + length));
+        }
 
         void delete(byte[] key);
 

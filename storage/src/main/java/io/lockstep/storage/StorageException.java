@@ -1,10 +1,12 @@
 package io.lockstep.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /** Reports an IO failure or a checksum mismatch in a state store. */
 public final class StorageException extends RuntimeException {
     private final boolean corruption;
 
-    public StorageException(String message, boolean corruption, Throwable cause) {
+    public StorageException(String message, boolean corruption, @Nullable Throwable cause) {
         super(message, cause);
         this.corruption = corruption;
     }

@@ -179,7 +179,7 @@ class ViewRecoveryTest {
                 (_, onResult) -> audit.quarantine(REPLICA, () -> onResult.accept(true), ViewRecoveryTest::throwError));
 
         assertThat(views.read(0, ReadRequest.ofPartition(0, 1)).failure()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
-        assertThat(views.findProgress(0).orElseThrow().failure()).contains("audit");
+        assertThat(views.findProgress(0).orElseThrow().failure()).asString().contains("audit");
         views.simulation.node(1).process().resume();
         assertServesLatestCutAlone(views);
         assertThat(views.findProgress(0).orElseThrow().failure()).isNull();

@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
@@ -70,6 +71,10 @@ public final class ClusterMember {
 
     public ClusterView clusterView() {
         return getSession().view();
+    }
+
+    public List<ReplicaProgress> listProgress() {
+        return getSession().reporter().listProgress();
     }
 
     public StatusReporter statusReporter() {

@@ -116,7 +116,7 @@ final class NodeReporter implements StatusReporter {
         return 0;
     }
 
-    /** Considers the initialized local replicas of active dataflows. */
+    /** Considers the initialized local replicas of active dataflows that have not failed. */
     private long findOldestAppliedCut(Role role) {
         long latestNumber = view.latestCut().number();
         long appliedNumber = latestNumber;
@@ -125,14 +125,15 @@ final class NodeReporter implements StatusReporter {
             if (replica.role() == role
                     && replica.appliedCut() != ReplicaProgress.NO_CUT
                     && dataflow != null
-                    && dataflow.isReadableAt(latestNumber)) {
+                    && dataflow.isReadableAt(latestNumber)
+                    && !view.viewBacklog().failures().containsKey(dataflow.id())) {
                 appliedNumber = Math.min(appliedNumber, replica.appliedCut());
             }
         }
         return appliedNumber;
     }
 
-    private List<ReplicaProgress> listProgress() {
+    List<ReplicaProgress> listProgress() {
         return progressSources.stream().flatMap(source -> source.get().stream()).toList();
     }
 }

@@ -21,6 +21,7 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Privilege;
@@ -79,7 +80,7 @@ public final class SystemViews {
                     SystemViews::listPositions),
             "lockstep.view_builds",
             defineRemote(
-                    "view_name text, generation int8, state text, rows_done int8, rows_total int8",
+                    "view_name text, generation int8, state text, rows_done int8, rows_total int8, failure text",
                     SystemViews::listBuilds),
             "lockstep.audits",
             defineRemote(
@@ -219,8 +220,19 @@ public final class SystemViews {
                                     .sum(),
                             leadingReplicas.stream()
                                     .mapToLong(ReplicaProgress::rowsTotal)
-                                    .sum());
+                                    .sum(),
+                            describeFailure(dataflow, status));
                 });
+    }
+
+    private static @Nullable String describeFailure(Dataflow dataflow, ClusterStatus status) {
+        for (ClusterStatus.Replica replica : status.replicas()) {
+            SqlError failure = replica.progress().failure();
+            if (failure != null && replica.progress().dataflowId() == dataflow.id()) {
+                return "node " + replica.nodeId() + ": " + failure.message();
+            }
+        }
+        return null;
     }
 
     private static Stream<Object[]> listAudits(ClusterStatus status) {

@@ -113,8 +113,13 @@ public final class DataflowCompiler {
 
     private Encoder encodeLookup(int index, RoutedRows routed) {
         IndexLayout.Lookup lookup = layout.lookups().get(index);
-        return (resources, sink) ->
-                new LookupEncoder(routed.rows().createOperator(resources), index, lookup, routed.viewPartition(), sink);
+        return (resources, sink) -> new LookupEncoder(
+                resources.context(),
+                routed.rows().createOperator(resources),
+                index,
+                lookup,
+                routed.viewPartition(),
+                sink);
     }
 
     /** Encodes the lookups {@code indexes}, which have the same reference columns. */

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.JoinOperator;
 import io.lockstep.projector.operator.MapOperator;
 import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.Projection;
 import io.lockstep.projector.operator.SingleRowOperator;
 import io.lockstep.projector.operator.TopKOperator;
 import io.lockstep.projector.operator.UnionOperator;
@@ -21,7 +22,6 @@ import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -73,23 +73,22 @@ final class FragmentBuilder {
                 : input.partitionColumns().stream()
                         .map(column -> expressions.indexOf(input.getColumn(column)))
                         .toList();
-        Evaluator[] evaluators = ExpressionCompiler.compileAll(expressions);
+        Projection projection = Projection.compile(expressions);
         return new Fragment(
                 expressions.stream().map(Expression::type).toList(),
                 partitionColumns.contains(-1) ? null : partitionColumns,
                 resources ->
-                        MapOperator.createProjection(resources.context(), input.createOperator(resources), evaluators));
+                        MapOperator.createProjection(resources.context(), input.createOperator(resources), projection));
     }
 
     Fragment appendColumn(Fragment input, ToIntFunction<Object[]> value) {
-        Evaluator[] evaluators =
-                Arrays.copyOf(ExpressionCompiler.compileAll(input.getColumns()), input.columnCount() + 1);
-        evaluators[input.columnCount()] = (row, _) -> (long) value.applyAsInt(row);
+        Projection projection =
+                Projection.compile(input.getColumns()).appendColumn((row, _) -> (long) value.applyAsInt(row));
         return new Fragment(
                 concatenate(input.types(), List.of(SqlType.INTEGER)),
                 input.partitionColumns(),
                 resources ->
-                        MapOperator.createProjection(resources.context(), input.createOperator(resources), evaluators));
+                        MapOperator.createProjection(resources.context(), input.createOperator(resources), projection));
     }
 
     Fragment pairUpdates(Fragment input, boolean emitsInsertionFirst) {

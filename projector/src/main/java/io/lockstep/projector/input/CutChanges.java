@@ -1,37 +1,168 @@
 package io.lockstep.projector.input;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.memory.MemoryPool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The changes between two consecutive cuts on the shards of one partition, by table, in shard and log order. */
+/**
+ * The changes between two consecutive cuts on the shards of one partition, by table, in shard and log order. What does
+ * not fit in the pool continues in a {@link SpillFile}. It is freed when its last user calls {@link #release}.
+ */
 final class CutChanges {
+    private static final Logger LOG = LoggerFactory.getLogger(CutChanges.class);
+
     /** Decoded rows are several times larger than their entries, so an unusually large cut does not keep them all. */
     private static final long MAX_DECODED_BYTES = 8 << 20;
 
     private static final int DECODED_SIZE_FACTOR = 5;
     private static final int OVERHEAD_BYTES = 256;
 
-    private final Long2ObjectMap<List<RowChange>> changesByStorageId = new Long2ObjectOpenHashMap<>(4);
-    private long sizeBytes = OVERHEAD_BYTES;
+    /** An ordinary cut stays below this size, and is bounded by its reader's window instead of the pool. */
+    private static final int UNRESERVED_BYTES = 256 << 10;
 
-    void addEntry(byte[] payload) {
-        RowChangeCursor cursor = new RowChangeCursor(payload);
-        while (cursor.next()) {
-            changesByStorageId
-                    .computeIfAbsent(cursor.storageId(), _ -> new ArrayList<>())
-                    .add(new RowChange(cursor, sizeBytes < MAX_DECODED_BYTES));
-        }
-        sizeBytes += (long) payload.length * DECODED_SIZE_FACTOR;
+    private static final int SPILL_BATCH_BYTES = 1 << 20;
+
+    /** A reader's window may hold this many times its size on disk. */
+    private static final int SPILLED_BYTES_PER_WINDOW_BYTE = 128;
+
+    private final ShardInputs inputs;
+    private final Long2ObjectMap<List<RowChange>> changesByStorageId = new Long2ObjectOpenHashMap<>(4);
+    private final List<SpillFile.Page> spilledPages = new ArrayList<>();
+    private final List<byte[]> unspilledPayloads = new ArrayList<>();
+    private @Nullable SpillFile spillFile;
+    private @Nullable Exception spillFailure;
+    private long heapBytes = OVERHEAD_BYTES;
+    private long reservedBytes;
+    private long unspilledBytes;
+    private long spilledBytes;
+    private boolean isSpilling;
+    private int userCount = 1;
+
+    CutChanges(ShardInputs inputs) {
+        this.inputs = inputs;
     }
 
+    /** Returns false while a write is running, whose end notifies the inputs. */
+    boolean acceptsEntry() {
+        if (spillFailure != null) {
+            throw new InputUnavailableException("cannot spill a cut to disk: " + spillFailure);
+        }
+        return !isSpilling;
+    }
+
+    void addEntry(byte[] payload) {
+        if (spillFile == null && tryReserve((long) payload.length * DECODED_SIZE_FACTOR)) {
+            RowChangeCursor cursor = new RowChangeCursor(payload);
+            while (cursor.next()) {
+                changesByStorageId
+                        .computeIfAbsent(cursor.storageId(), _ -> new ArrayList<>())
+                        .add(new RowChange(cursor, heapBytes < MAX_DECODED_BYTES));
+            }
+            return;
+        }
+        spillFile = spillFile != null ? spillFile : inputs.createSpillFile();
+        inputs.largeArrays().retain(payload);
+        unspilledPayloads.add(payload);
+        unspilledBytes += payload.length;
+        if (unspilledBytes >= SPILL_BATCH_BYTES || payload.length >= LargeArrays.MIN_BYTES) {
+            spillEntries();
+        }
+    }
+
+    /** Call it after the last entry, until it returns true. */
+    boolean finish() {
+        if (!unspilledPayloads.isEmpty()) {
+            spillEntries();
+        }
+        return acceptsEntry();
+    }
+
+    /** Returns the changes that precede those of {@link #listSpilledPages}. */
     List<RowChange> getChanges(long storageId) {
         return changesByStorageId.getOrDefault(storageId, List.of());
     }
 
-    long sizeBytes() {
-        return sizeBytes;
+    List<SpillFile.Page> listSpilledPages(long storageId) {
+        return spillFile == null
+                ? List.of()
+                : spilledPages.stream()
+                        .filter(page -> page.storageId() == storageId)
+                        .toList();
+    }
+
+    SpillFile getSpillFile() {
+        return requireNonNull(spillFile);
+    }
+
+    /** Returns what a finished cut counts against its reader's window. */
+    long getWindowBytes() {
+        return heapBytes + spilledBytes / SPILLED_BYTES_PER_WINDOW_BYTE;
+    }
+
+    void retain() {
+        userCount++;
+    }
+
+    void release() {
+        if (--userCount > 0) {
+            return;
+        }
+        if (reservedBytes > 0) {
+            inputs.memory().cuts().release(reservedBytes);
+        }
+        if (spillFile != null) {
+            inputs.loop().runInBackground(spillFile::delete, _ -> {}, e -> LOG.warn("Cannot delete a spilled cut", e));
+        }
+    }
+
+    private boolean tryReserve(long byteCount) {
+        if (heapBytes + byteCount > UNRESERVED_BYTES) {
+            MemoryPool pool = inputs.memory().cuts();
+            if (byteCount > pool.getAvailableBytes() || !pool.tryReserve(byteCount)) {
+                return false;
+            }
+            reservedBytes += byteCount;
+        }
+        heapBytes += byteCount;
+        return true;
+    }
+
+    private void spillEntries() {
+        List<byte[]> payloads = List.copyOf(unspilledPayloads);
+        SpillFile file = getSpillFile();
+        long byteCount = unspilledBytes;
+        unspilledPayloads.clear();
+        unspilledBytes = 0;
+        spilledBytes += byteCount;
+        isSpilling = true;
+        retain();
+        inputs.memory().entries().forceReserve(byteCount);
+        Runnable onFinished = () -> {
+            isSpilling = false;
+            payloads.forEach(inputs.largeArrays()::release);
+            inputs.memory().entries().release(byteCount);
+            release();
+            inputs.notifyProgress();
+        };
+        inputs.loop()
+                .runBlocking(
+                        () -> file.appendEntries(payloads),
+                        pages -> {
+                            spilledPages.addAll(pages);
+                            onFinished.run();
+                        },
+                        failure -> {
+                            spillFailure = failure;
+                            onFinished.run();
+                        });
     }
 }

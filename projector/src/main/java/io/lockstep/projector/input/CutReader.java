@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ChangeEntry;
 import io.lockstep.protocol.shard.ChangeSubscription;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * window of cuts for the slower ones; a consumer that falls out of the window moves to another reader.
  */
 final class CutReader {
+    private static final int MIN_SHARD_WINDOW_BYTES = 1 << 10;
     private static final int MAX_SHARD_WINDOW_BYTES = 256 << 10;
 
     /** Lets a consumer that is catching up join this reader before it has reached the latest cut. */
@@ -36,7 +39,9 @@ final class CutReader {
     private List<Cut> fetchedCuts = List.of();
     private @Nullable Cut previousCut;
     private @Nullable SqlError fetchError;
-    private CutChanges partialChanges = new CutChanges();
+    private CutChanges partialChanges;
+    private @Nullable Cancellable entryRequest;
+    private @Nullable MemoryReservation entryMemory;
     private int shardIndex;
     private long nextCutNumber;
     private long windowBytes;
@@ -48,6 +53,7 @@ final class CutReader {
         shardIds = shards.listShardIds();
         subscriptions = new ChangeSubscription[shardIds.length];
         nextCutNumber = firstCutNumber;
+        partialChanges = new CutChanges(inputs);
     }
 
     boolean canServe(ShardSet requestedShards, long cutNumber) {
@@ -65,6 +71,9 @@ final class CutReader {
         consumers.remove(consumer);
         if (consumers.isEmpty()) {
             Arrays.stream(subscriptions).filter(Objects::nonNull).forEach(ChangeSubscription::close);
+            window.values().forEach(CutChanges::release);
+            partialChanges.release();
+            releaseEntryMemory();
         }
         return consumers.isEmpty();
     }
@@ -85,8 +94,8 @@ final class CutReader {
         trimWindow();
         CutChanges changes = partialChanges;
         window.put(nextCutNumber++, changes);
-        windowBytes += changes.sizeBytes();
-        partialChanges = new CutChanges();
+        windowBytes += changes.getWindowBytes();
+        partialChanges = new CutChanges(inputs);
         previousCut = cut;
         shardIndex = 0;
         return changes;
@@ -94,8 +103,8 @@ final class CutReader {
 
     private boolean subscribe() {
         previousCut = findCut(nextCutNumber - 1);
-        int shardWindowBytes =
-                (int) Math.min(MAX_SHARD_WINDOW_BYTES, inputs.maxWindowBytes() / Math.max(1, shardIds.length));
+        int shardWindowBytes = Math.clamp(
+                inputs.maxWindowBytes() / Math.max(1, shardIds.length), MIN_SHARD_WINDOW_BYTES, MAX_SHARD_WINDOW_BYTES);
         for (int i = 0; previousCut != null && i < shardIds.length; i++) {
             subscriptions[i] =
                     inputs.changeStreams().subscribe(shardIds[i], previousCut.index(shardIds[i]), shardWindowBytes);
@@ -112,18 +121,48 @@ final class CutReader {
             }
             ChangeSubscription subscription = requireNonNull(subscriptions[shardIndex]);
             ChangeEntry entry;
-            while ((entry = subscription.poll(throughIndex)) != null) {
+            while (partialChanges.acceptsEntry() && (entry = subscription.poll(throughIndex)) != null) {
                 partialChanges.addEntry(entry.payload());
+                releaseEntryMemory();
+            }
+            if (!partialChanges.acceptsEntry()) {
+                return false;
             }
             if (subscription.receivedIndex() < throughIndex) {
                 if (subscription.isTruncated()) {
                     throw new InputUnavailableException("shard " + shardId + " no longer has its entries after index "
                             + subscription.receivedIndex());
                 }
+                requestBlockedEntry(subscription);
                 return false;
             }
+            releaseEntryMemory();
         }
-        return true;
+        return partialChanges.finish();
+    }
+
+    private void requestBlockedEntry(ChangeSubscription subscription) {
+        if (subscription.getBlockedEntryBytes() == 0 || (entryRequest != null && entryMemory == null)) {
+            return;
+        }
+        releaseEntryMemory();
+        entryRequest = inputs.memory()
+                .entries()
+                .reserveWhenAvailable(subscription.getBlockedEntryBytes(), inputs.loop(), memory -> {
+                    entryMemory = memory;
+                    subscription.requestBlockedEntry();
+                });
+    }
+
+    private void releaseEntryMemory() {
+        if (entryRequest != null) {
+            entryRequest.cancel();
+            entryRequest = null;
+        }
+        if (entryMemory != null) {
+            entryMemory.release();
+            entryMemory = null;
+        }
     }
 
     private void trimWindow() {
@@ -133,7 +172,9 @@ final class CutReader {
         }
         while (!window.isEmpty()
                 && (nextCutNumber - window.size() < firstNeededCut || windowBytes > inputs.maxWindowBytes())) {
-            windowBytes -= window.remove(nextCutNumber - window.size()).sizeBytes();
+            CutChanges oldest = window.remove(nextCutNumber - window.size());
+            windowBytes -= oldest.getWindowBytes();
+            oldest.release();
         }
     }
 

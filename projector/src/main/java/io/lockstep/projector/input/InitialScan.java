@@ -1,23 +1,40 @@
 package io.lockstep.projector.input;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ScanPage;
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.ShardScanner;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.storage.KeyCodec;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a table at a dataflow's start cut, in shard order and then key order, with a few pages fetched ahead. */
+/** Reads a table at a dataflow's start cut, in shard order and then key order, with pages fetched ahead if memory allows. */
 final class InitialScan {
     private static final int PREFETCHED_SHARD_COUNT = 8;
     private static final int PREFETCHED_PAGE_COUNT = 3;
+
+    /** A wider row is fetched only when it is needed, with memory for one of the largest size. */
+    private static final int MAX_PREFETCHED_ROW_BYTES = 128 << 10;
+
+    private static final int MAX_PAGE_BYTES = ShardScanner.DEFAULT_PAGE_BYTES + MAX_PREFETCHED_ROW_BYTES;
+    private static final int MAX_WIDE_PAGE_BYTES = 17 << 20;
+
+    /** {@code memory} is released after the last row of {@code page} has been processed. */
+    private record FetchedPage(ScanPage page, MemoryReservation memory) {}
 
     private final ShardInputs inputs;
     private final int[] shardIds;
     private final Cut cut;
     private final long storageId;
     private final ArrayDeque<ShardCursor> cursors = new ArrayDeque<>();
+    private @Nullable MemoryReservation currentPageMemory;
     private int openedShardCount;
     private volatile long rowCount;
     private volatile long extrapolatedRowCount;
@@ -43,14 +60,17 @@ final class InitialScan {
 
     /** Returns the next rows as {@link PackedRows}, or null if they have not arrived or the scan is complete. */
     byte @Nullable [] pollPage() {
+        releaseCurrentPage();
         while (openedShardCount < shardIds.length && cursors.size() < PREFETCHED_SHARD_COUNT) {
             cursors.add(new ShardCursor(shardIds[openedShardCount++]));
-            cursors.getLast().fetchNextPage();
         }
-        ScanPage page = cursors.isEmpty() ? null : cursors.getFirst().pollPage();
-        if (page == null) {
+        FetchedPage fetched = cursors.isEmpty() ? null : cursors.getFirst().pollPage();
+        cursors.forEach(ShardCursor::prefetchPage);
+        if (fetched == null) {
             return null;
         }
+        ScanPage page = fetched.page();
+        currentPageMemory = fetched.memory();
         long newRowCount = rowCount + page.rowCount();
         rowCount = newRowCount;
         if (page.nextKey() == null) {
@@ -61,17 +81,25 @@ final class InitialScan {
     }
 
     void close() {
-        cursors.forEach(cursor -> cursor.request.cancel());
+        releaseCurrentPage();
+        cursors.forEach(ShardCursor::close);
+    }
+
+    private void releaseCurrentPage() {
+        if (currentPageMemory != null) {
+            currentPageMemory.release();
+        }
     }
 
     private final class ShardCursor {
         private final int shardId;
-        private final ArrayDeque<ScanPage> pages = new ArrayDeque<>();
+        private final ArrayDeque<FetchedPage> pages = new ArrayDeque<>();
 
-        /** Null during a fetch and after the last page. */
+        /** Null after the last page. */
         private byte @Nullable [] nextKey = new byte[0];
 
-        private Cancellable request = Cancellable.NONE;
+        private boolean isNextRowWide;
+        private @Nullable Cancellable request;
         private @Nullable SqlError failure;
 
         ShardCursor(int shardId) {
@@ -79,39 +107,84 @@ final class InitialScan {
         }
 
         @Nullable
-        ScanPage pollPage() {
+        FetchedPage pollPage() {
             if (failure != null) {
                 throw new InputUnavailableException(failure.message());
             }
-            ScanPage page = pages.poll();
-            fetchNextPage();
-            return page;
+            if (pages.isEmpty() && request == null) {
+                request = isNextRowWide
+                        ? inputs.memory()
+                                .wideScanPages()
+                                .reserveWhenAvailable(MAX_WIDE_PAGE_BYTES, inputs.loop(), this::fetchPage)
+                        : inputs.memory()
+                                .scanPages()
+                                .reserveWhenAvailable(MAX_PAGE_BYTES, inputs.loop(), this::fetchPage);
+            }
+            return pages.poll();
         }
 
-        void fetchNextPage() {
-            byte[] fromKey = nextKey;
-            if (fromKey != null && pages.size() < PREFETCHED_PAGE_COUNT) {
-                nextKey = null;
-                request = inputs.scanner()
-                        .scan(cut, shardId, storageId, fromKey, this::onPage, error -> onError(error, fromKey));
+        /** Leaves half of the pool to the pages that scans wait for, which prevents a deadlock. */
+        void prefetchPage() {
+            MemoryPool pool = inputs.memory().scanPages();
+            if (request == null
+                    && nextKey != null
+                    && failure == null
+                    && !isNextRowWide
+                    && pages.size() < PREFETCHED_PAGE_COUNT
+                    && pool.getReservedBytes() + MAX_PAGE_BYTES <= pool.getCapacityBytes() / 2) {
+                MemoryReservation memory = pool.createReservation();
+                if (memory.tryGrow(MAX_PAGE_BYTES)) {
+                    fetchPage(memory);
+                }
             }
         }
 
-        private void onPage(ScanPage page) {
-            pages.add(page);
+        void close() {
+            if (request != null) {
+                request.cancel();
+            }
+            pages.forEach(fetched -> fetched.memory().release());
+        }
+
+        private void fetchPage(MemoryReservation memory) {
+            var scan = new ShardMessage.ScanRequest(
+                    shardId,
+                    cut.term(shardId),
+                    cut.index(shardId),
+                    storageId,
+                    requireNonNull(nextKey),
+                    KeyCodec.prefixEnd(new byte[0]),
+                    ShardScanner.DEFAULT_PAGE_BYTES,
+                    ShardMessage.ScanRequest.Access.FORWARD,
+                    null,
+                    isNextRowWide ? Integer.MAX_VALUE : MAX_PREFETCHED_ROW_BYTES);
+            Cancellable call =
+                    inputs.scanner().scan(scan, page -> onPage(page, memory), error -> onError(error, memory));
+            request = () -> {
+                call.cancel();
+                memory.release();
+            };
+        }
+
+        private void onPage(ScanPage page, MemoryReservation memory) {
+            request = null;
+            memory.forceResize(page.packedRows().length);
+            pages.add(new FetchedPage(page, memory));
             nextKey = page.nextKey();
-            fetchNextPage();
+            isNextRowWide &= page.packedRows().length > (long) page.rowCount() * MAX_PREFETCHED_ROW_BYTES / 2;
+            prefetchPage();
             inputs.notifyProgress();
         }
 
-        private void onError(SqlError error, byte[] fromKey) {
-            if (error.sqlState().equals(SqlState.CANNOT_CONNECT_NOW)) {
-                nextKey = fromKey;
-                fetchNextPage();
-            } else {
+        private void onError(SqlError error, MemoryReservation memory) {
+            request = null;
+            memory.release();
+            if (error.sqlState().equals(SqlState.OUT_OF_MEMORY) && !isNextRowWide) {
+                isNextRowWide = true;
+            } else if (!error.sqlState().equals(SqlState.CANNOT_CONNECT_NOW)) {
                 failure = error;
-                inputs.notifyProgress();
             }
+            inputs.notifyProgress();
         }
     }
 }

@@ -2,8 +2,6 @@ package io.lockstep.projector.input;
 
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.storage.ByteKey;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +15,17 @@ final class MergedChanges {
 
     private final StepContext context;
     private final CutCursor cursor;
-    private final long storageId;
+    private final TableChanges cutChanges;
     private final long lastCut;
     private final LinkedHashMap<ByteKey, RowChange> heldChanges = new LinkedHashMap<>();
-    private Iterator<RowChange> cutChanges = Collections.emptyIterator();
+
     private long nextCut;
     private long heldBytes;
 
-    MergedChanges(StepContext context, CutCursor cursor, long storageId, long firstCut, long lastCut) {
+    MergedChanges(StepContext context, CutCursor cursor, TableChanges cutChanges, long firstCut, long lastCut) {
         this.context = context;
         this.cursor = cursor;
-        this.storageId = storageId;
+        this.cutChanges = cutChanges;
         this.nextCut = firstCut;
         this.lastCut = lastCut;
     }
@@ -58,12 +56,16 @@ final class MergedChanges {
 
     private boolean readNext() {
         if (cutChanges.hasNext()) {
-            hold(cutChanges.next());
-            return true;
+            RowChange change = cutChanges.poll();
+            if (change != null) {
+                hold(change);
+            }
+            return change != null;
         }
+        cutChanges.close();
         CutChanges changes = cursor.readCut(nextCut);
         if (changes != null) {
-            cutChanges = changes.getChanges(storageId).iterator();
+            cutChanges.open(changes);
             nextCut++;
         }
         return changes != null;

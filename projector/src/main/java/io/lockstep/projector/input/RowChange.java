@@ -60,20 +60,30 @@ final class RowChange {
         return COPY_OVERHEAD_BYTES + 2L * keyLength + beforeLength + afterLength;
     }
 
-    Object @Nullable [] getBefore() {
-        Object[] row = before != null ? before : decodeImage(beforeOffset, beforeLength);
+    int getImageBytes() {
+        return beforeLength + afterLength;
+    }
+
+    /** Returns the old row, in which only the columns that {@code isColumnUsed} marks need to be decoded. */
+    Object @Nullable [] getBefore(boolean[] isColumnUsed) {
+        Object[] row = before != null ? before : decodeImage(beforeOffset, beforeLength, isColumnUsed);
         before = keepsDecodedRows ? row : null;
         return row;
     }
 
-    Object @Nullable [] getAfter() {
-        Object[] row = after != null ? after : decodeImage(afterOffset, afterLength);
+    Object @Nullable [] getAfter(boolean[] isColumnUsed) {
+        Object[] row = after != null ? after : decodeImage(afterOffset, afterLength, isColumnUsed);
         after = keepsDecodedRows ? row : null;
         return row;
     }
 
-    private Object @Nullable [] decodeImage(int offset, int length) {
-        return offset == ABSENT ? null : RowCodec.decode(bytes, offset, length);
+    private Object @Nullable [] decodeImage(int offset, int length, boolean[] isColumnUsed) {
+        if (offset == ABSENT) {
+            return null;
+        }
+        Object[] row = new Object[RowCodec.countFields(bytes, offset, length)];
+        RowCodec.decodeInto(bytes, offset, length, keepsDecodedRows ? null : isColumnUsed, row);
+        return row;
     }
 
     private int copyRange(int offset, int length, ByteWriter target) {

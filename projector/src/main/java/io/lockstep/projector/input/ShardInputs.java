@@ -4,20 +4,33 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.shard.ChangeStreamClient;
 import io.lockstep.protocol.shard.ShardScanner;
+import io.lockstep.runtime.Disk;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.LargeArrays;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One event loop's access to the shards. All stages that keep up on the same shards share one {@link CutReader}, so each log
  * entry is received and decoded once.
  */
 public final class ShardInputs {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardInputs.class);
     private static final long MIN_WINDOW_BYTES = 2 << 20;
     private static final long MAX_WINDOW_BYTES = 16 << 20;
     /** Every lagging stage may have a reader of its own, with a window of entries and one of cuts. */
     private static final int WINDOWS_PER_BUDGET = 16;
 
+    /** Further readers get smaller windows. */
+    private static final int FULL_WINDOW_READER_COUNT = 4;
+
+    private final NodeRuntime runtime;
+    private final int lane;
+    private final InputMemory memory;
     private final long maxWindowBytes;
     private final ClusterView cluster;
     private final Runnable onProgress;
@@ -25,9 +38,19 @@ public final class ShardInputs {
     private final ShardScanner scanner;
     private final ControllerClient controller;
     private final List<CutReader> readers = new ArrayList<>();
+    private long spillFileCount;
 
     /** Runs {@code onProgress} whenever an input that was unavailable may have arrived. */
-    public ShardInputs(NodeRuntime runtime, int lane, ClusterView cluster, long memoryBytes, Runnable onProgress) {
+    public ShardInputs(
+            NodeRuntime runtime,
+            int lane,
+            ClusterView cluster,
+            InputMemory memory,
+            long memoryBytes,
+            Runnable onProgress) {
+        this.runtime = runtime;
+        this.lane = lane;
+        this.memory = memory;
         maxWindowBytes = Math.clamp(memoryBytes / WINDOWS_PER_BUDGET, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         this.cluster = cluster;
         this.onProgress = onProgress;
@@ -36,8 +59,33 @@ public final class ShardInputs {
         controller = new ControllerClient(runtime, lane, cluster);
     }
 
+    /** Deletes the spilled cuts of an earlier process. Blocks. */
+    public static void deleteSpillFiles(Disk disk) {
+        try {
+            SpillFile.deleteAll(disk);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the spilled cuts of an earlier process", e);
+        }
+    }
+
     long maxWindowBytes() {
-        return maxWindowBytes;
+        return maxWindowBytes * FULL_WINDOW_READER_COUNT / Math.max(FULL_WINDOW_READER_COUNT, readers.size());
+    }
+
+    InputMemory memory() {
+        return memory;
+    }
+
+    LargeArrays largeArrays() {
+        return runtime.largeArrays();
+    }
+
+    EventLoop loop() {
+        return runtime.loop(lane);
+    }
+
+    SpillFile createSpillFile() {
+        return new SpillFile(runtime.disk(), lane + "-" + ++spillFileCount);
     }
 
     ClusterView cluster() {

@@ -35,6 +35,7 @@ public final class TableInput implements StageInput {
                 table,
                 columns,
                 new InitialScan(inputs, shards, startCut, table.storageId()),
+                new TableChanges(inputs, table.storageId()),
                 new CutCursor(inputs, shards)));
         return sources.getLast();
     }

@@ -6,7 +6,6 @@ import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of some columns of a table. An update that changes none of them is skipped. */
@@ -15,20 +14,27 @@ final class TableSource extends Operator {
     private final Table table;
     private final int[] columns;
     private final InitialScan scan;
+    private final TableChanges changes;
     private final CutCursor mergeCursor;
     private final boolean[] isColumnUsed;
     private final Object[] scannedRow;
     private ByteReader page = new ByteReader(new byte[0]);
-    private List<RowChange> changes = List.of();
-    private int changeIndex;
+
     private @Nullable MergedChanges mergedChanges;
     private Object @Nullable [] pendingInsertion;
 
-    TableSource(StepContext context, Table table, int[] columns, InitialScan scan, CutCursor mergeCursor) {
+    TableSource(
+            StepContext context,
+            Table table,
+            int[] columns,
+            InitialScan scan,
+            TableChanges changes,
+            CutCursor mergeCursor) {
         this.context = context;
         this.table = table;
         this.columns = columns;
         this.scan = scan;
+        this.changes = changes;
         this.mergeCursor = mergeCursor;
         scannedRow = new Object[table.columns().size()];
         isColumnUsed = new boolean[scannedRow.length];
@@ -41,25 +47,26 @@ final class TableSource extends Operator {
 
     /** Selects the input of the next step, and returns whether there is any. */
     boolean selectChanges(CutChanges cutChanges) {
-        changes = cutChanges.getChanges(table.storageId());
-        changeIndex = 0;
-        return !changes.isEmpty();
+        changes.open(cutChanges);
+        return changes.hasNext();
     }
 
     /** Selects a span of cuts as the input. It may exceed memory, so each source reads it by itself. */
     void selectMergedChanges(long firstCut, long lastCut) {
-        changes = List.of();
-        mergedChanges = new MergedChanges(context, mergeCursor, table.storageId(), firstCut, lastCut);
+        changes.close();
+        mergedChanges = new MergedChanges(context, mergeCursor, changes, firstCut, lastCut);
     }
 
     void close() {
         scan.close();
+        changes.close();
         mergeCursor.release();
     }
 
     @Override
     public PollResult poll() {
-        return context.isInitialStep() ? pollScan() : pollChanges();
+        PollResult result = context.isInitialStep() ? pollScan() : pollChanges();
+        return result == PollResult.CHANGE ? result : pause(result);
     }
 
     private PollResult pollChanges() {
@@ -68,13 +75,14 @@ final class TableSource extends Operator {
             pendingInsertion = null;
             return emit(row, 1);
         }
-        while (mergedChanges == null ? changeIndex < changes.size() : !mergedChanges.isComplete()) {
+        while (mergedChanges == null ? changes.hasNext() : !mergedChanges.isComplete()) {
             RowChange change = context.shouldYield() ? null : pollRowChange();
             if (change == null) {
                 return mergedChanges != null && mergedChanges.isComplete() ? endStep() : PollResult.PENDING;
             }
-            Object[] before = selectImageColumns(change.getBefore());
-            Object[] after = selectImageColumns(change.getAfter());
+            context.countBytes(change.getImageBytes());
+            Object[] before = selectImageColumns(change.getBefore(isColumnUsed));
+            Object[] after = selectImageColumns(change.getAfter(isColumnUsed));
             if (before == null && after != null) {
                 return emit(after, 1);
             }
@@ -87,11 +95,11 @@ final class TableSource extends Operator {
     }
 
     private @Nullable RowChange pollRowChange() {
-        return mergedChanges == null ? changes.get(changeIndex++) : mergedChanges.poll();
+        return mergedChanges == null ? changes.poll() : mergedChanges.poll();
     }
 
     private PollResult endStep() {
-        changes = List.of();
+        changes.close();
         mergedChanges = null;
         mergeCursor.release();
         return PollResult.END;
@@ -101,6 +109,8 @@ final class TableSource extends Operator {
         while (!page.hasRemaining()) {
             byte[] packedRows = scan.pollPage();
             if (packedRows == null) {
+                page = new ByteReader(new byte[0]);
+                Arrays.fill(scannedRow, null);
                 return scan.isComplete() ? PollResult.END : PollResult.PENDING;
             }
             page = new ByteReader(packedRows);
@@ -109,6 +119,7 @@ final class TableSource extends Operator {
             return PollResult.PENDING;
         }
         int length = page.readVarInt();
+        context.countBytes(length);
         int fieldCount = RowCodec.decodeInto(page.array(), page.skip(length), length, isColumnUsed, scannedRow);
         return emit(selectColumns(scannedRow, fieldCount), 1);
     }

@@ -27,11 +27,11 @@ public abstract class BufferingOperator extends Operator {
             weights.clear();
             if (isStepComplete) {
                 isStepComplete = false;
-                return PollResult.END;
+                return pause(PollResult.END);
             }
             PollResult result = advance();
             if (result == PollResult.PENDING) {
-                return result;
+                return pause(result);
             }
             isStepComplete = result == PollResult.END;
         }

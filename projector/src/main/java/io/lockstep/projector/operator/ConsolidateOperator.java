@@ -51,6 +51,7 @@ public final class ConsolidateOperator extends Operator {
             output.readFrom(reader);
             output.setWeight(sign * copyCount);
             sink.accept(output);
+            output.trim();
         }
         return PollResult.PENDING;
     }
@@ -58,10 +59,10 @@ public final class ConsolidateOperator extends Operator {
     private void addChange(EncodedChange change) {
         long weight = change.weight();
         change.setWeight(0);
-        buffer.reset();
+
         change.writeTo(buffer, true);
         change.setWeight(weight);
-        byte[] row = buffer.toByteArray();
+        byte[] row = buffer.takeBytes();
         long cancelledCount = Math.min(Math.abs(weight), getChanges(-weight).getWeight(row));
         if (cancelledCount > 0) {
             getChanges(-weight).add(row, -cancelledCount);

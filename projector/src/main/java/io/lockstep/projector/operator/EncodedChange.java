@@ -4,6 +4,7 @@ import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable buffer for one change in {@link ChangeFormat} and the view partition that receives it. The last operators
@@ -20,12 +21,15 @@ public final class EncodedChange {
     private int viewPartition;
     private int channel;
     private long weight;
+    private byte @Nullable [] sharedPayload;
+    private int sharedChannel;
 
     /** Starts the next change, with an empty key and value. */
     public void reset(int newViewPartition, int newChannel, long newWeight) {
         viewPartition = newViewPartition;
         channel = Objects.checkIndex(newChannel, 1 << CHANNEL_BITS);
         weight = newWeight;
+        sharedPayload = null;
         key.reset();
         value.reset();
     }
@@ -44,6 +48,7 @@ public final class EncodedChange {
 
     public void setWeight(long newWeight) {
         weight = newWeight;
+        sharedPayload = null;
     }
 
     public int viewPartition() {
@@ -56,9 +61,15 @@ public final class EncodedChange {
 
     /** Appends the change to {@code payload}. Without its view partition it reads back as one for all partitions. */
     public void writeTo(ByteWriter payload, boolean includesViewPartition) {
-        int partitionBits = includesViewPartition ? (viewPartition + 1) << CHANNEL_BITS : 0;
+
         ChangeFormat.writeChange(
-                payload, partitionBits | channel, key.array(), key.size(), value.array(), value.size(), weight);
+                payload,
+                encodeChannel(includesViewPartition),
+                key.array(),
+                key.size(),
+                value.array(),
+                value.size(),
+                weight);
     }
 
     /** Copies the current change of {@code reader}. */
@@ -66,5 +77,26 @@ public final class EncodedChange {
         reset((reader.channel() >>> CHANNEL_BITS) - 1, reader.channel() % (1 << CHANNEL_BITS), reader.weight());
         key.writeBytes(reader.payload(), reader.keyOffset(), reader.keyLength());
         value.writeBytes(reader.payload(), reader.valueOffset(), reader.valueLength());
+    }
+
+    /** Ends a use of the buffer, and frees the capacity that a large change needed. */
+    public void trim() {
+        key.resetAndTrim();
+        value.resetAndTrim();
+        sharedPayload = null;
+    }
+
+    /** Returns a payload with only this change. Without the view partition, all recipients share one array. */
+    public byte[] toPayload(boolean includesViewPartition) {
+        int encodedChannel = encodeChannel(includesViewPartition);
+        if (sharedPayload == null || encodedChannel != sharedChannel) {
+            sharedPayload = ChangeFormat.encodeChange(encodedChannel, key, value, weight);
+            sharedChannel = encodedChannel;
+        }
+        return sharedPayload;
+    }
+
+    private int encodeChannel(boolean includesViewPartition) {
+        return includesViewPartition ? ((viewPartition + 1) << CHANNEL_BITS) | channel : channel;
     }
 }

@@ -7,6 +7,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,7 @@ public final class JoinOperator extends BufferingOperator {
                 return;
             }
         }
+        context.countValue("a row of a join", Values.estimateRowBytes(row));
         probe = new Probe(side, other, row, weight);
     }
 
@@ -89,11 +91,11 @@ public final class JoinOperator extends BufferingOperator {
     }
 
     private byte[] encodeStoredRow(Side side, Object[] row) {
-        buffer.reset();
+
         for (int column : side.input().storedColumns()) {
             RowCodec.writeValue(buffer, row[column]);
         }
-        return buffer.toByteArray();
+        return buffer.takeBytes();
     }
 
     private static Object[] decodeStoredRow(Side side, SortedMultiset.Cursor cursor, Object[] output) {

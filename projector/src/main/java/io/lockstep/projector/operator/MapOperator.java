@@ -10,10 +10,10 @@ public final class MapOperator extends Operator {
     private final StepContext context;
     private final Operator input;
     private final @Nullable Evaluator predicate;
-    private final Evaluator @Nullable [] expressions;
+    private final @Nullable Projection expressions;
 
     private MapOperator(
-            StepContext context, Operator input, @Nullable Evaluator predicate, Evaluator @Nullable [] expressions) {
+            StepContext context, Operator input, @Nullable Evaluator predicate, @Nullable Projection expressions) {
         this.context = context;
         this.input = input;
         this.predicate = predicate;
@@ -24,7 +24,7 @@ public final class MapOperator extends Operator {
         return new MapOperator(context, input, predicate, null);
     }
 
-    public static Operator createProjection(StepContext context, Operator input, Evaluator[] expressions) {
+    public static Operator createProjection(StepContext context, Operator input, Projection expressions) {
         return new MapOperator(context, input, null, expressions);
     }
 
@@ -35,16 +35,12 @@ public final class MapOperator extends Operator {
             Object[] row = input.row();
             try {
                 if (predicate == null || predicate.test(row, EvaluationContext.EMPTY)) {
-                    return emit(
-                            expressions == null
-                                    ? row
-                                    : Evaluator.evaluateAll(expressions, row, EvaluationContext.EMPTY),
-                            input.weight());
+                    return emit(expressions == null ? row : expressions.evaluateRow(row, context), input.weight());
                 }
             } catch (SqlException e) {
                 context.emitError(e.error(), input.weight());
             }
         }
-        return result;
+        return pause(result);
     }
 }

@@ -12,7 +12,9 @@ public abstract class Operator {
         END
     }
 
-    private Object[] row = {};
+    private static final Object[] NO_ROW = {};
+
+    private Object[] row = NO_ROW;
     private long weight;
 
     public abstract PollResult poll();
@@ -30,5 +32,11 @@ public abstract class Operator {
         row = changedRow;
         weight = changeWeight;
         return PollResult.CHANGE;
+    }
+
+    /** Returns {@code result}, which is not {@code CHANGE}, and drops the last row, which may be large. */
+    protected final PollResult pause(PollResult result) {
+        row = NO_ROW;
+        return result;
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.projector.operator;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
 import java.util.List;
 
@@ -15,9 +16,17 @@ final class SortKeyEncoder {
     }
 
     byte[] encode(Object[] row) {
-        buffer.reset();
+
         write(buffer, row);
-        return buffer.toByteArray();
+        return buffer.takeBytes();
+    }
+
+    long estimateBytes(Object[] row) {
+        long byteCount = 0;
+        for (SortKey key : keys) {
+            byteCount += Values.estimateValueBytes(row[key.column()]);
+        }
+        return byteCount;
     }
 
     void write(ByteWriter output, Object[] row) {

@@ -1,6 +1,7 @@
 package io.lockstep.projector.operator;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.RowCodec;
 import java.nio.ByteBuffer;
 
@@ -9,7 +10,7 @@ public final class SortedElements {
     private SortedElements() {}
 
     public static byte[] encode(byte[] sortKey, Object[] row) {
-        ByteWriter output = new ByteWriter();
+        ByteWriter output = new ByteWriter(sortKey.length + (int) Values.estimateRowBytes(row));
         output.writeBytes(sortKey);
         RowCodec.write(output, row);
         output.writeInt(sortKey.length);

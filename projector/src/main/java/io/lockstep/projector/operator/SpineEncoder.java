@@ -5,11 +5,10 @@ import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.expression.Evaluator;
-import io.lockstep.sql.expression.ExpressionCompiler;
-import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.RowCodec;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SpineEncoder extends Operator {
     private final StepContext context;
     private final Operator input;
-    private final Evaluator[] columns;
+    private final Projection columns;
     private final int[] keyColumns;
     private final int[] otherColumns;
     private final SortKeyEncoder keyEncoder;
@@ -42,13 +41,13 @@ public final class SpineEncoder extends Operator {
         this.context = context;
         this.input = input;
         this.viewPartition = viewPartition;
-        columns = ExpressionCompiler.compileAll(layout.spine().expressions());
+        columns = Projection.compile(layout.spine().expressions());
         keyColumns = layout.keys().stream().mapToInt(SortKey::column).toArray();
-        otherColumns = IntStream.range(0, columns.length)
+        otherColumns = IntStream.range(0, layout.spineColumnCount())
                 .filter(column -> !Ints.contains(keyColumns, column))
                 .toArray();
         keyEncoder = new SortKeyEncoder(layout.keys());
-        spineRow = new Object[columns.length];
+        spineRow = new Object[layout.spineColumnCount()];
     }
 
     @Override
@@ -57,34 +56,39 @@ public final class SpineEncoder extends Operator {
         while ((result = input.poll()) == PollResult.CHANGE) {
             SqlError keyError = evaluateColumns(keyColumns);
             if (keyError == null) {
-                encodeRow();
-                sink.accept(change);
+                sendRow();
             } else {
                 context.emitError(keyError, input.weight());
             }
         }
+        Arrays.fill(spineRow, null);
+        change.trim();
         return result;
     }
 
-    private void encodeRow() {
+    private void sendRow() {
         SqlError error = evaluateColumns(otherColumns);
+        context.countValue("a row of the view", Values.estimateRowBytes(spineRow));
         change.reset(
                 viewPartition.applyAsInt(spineRow),
                 error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL,
                 input.weight());
         keyEncoder.write(change.key(), spineRow);
+        if (change.key().size() > ChangeFormat.MAX_KEY_BYTES) {
+            context.emitLongKeyError(input.weight());
+            return;
+        }
         if (error == null) {
             RowCodec.write(change.value(), spineRow);
         } else {
             change.value().writeBytes(ChangeFormat.ERROR_CODEC.encode(error));
         }
+        sink.accept(change);
     }
 
     private @Nullable SqlError evaluateColumns(int[] columnIndexes) {
         try {
-            for (int column : columnIndexes) {
-                spineRow[column] = columns[column].evaluate(input.row(), EvaluationContext.EMPTY);
-            }
+            columns.evaluateColumns(columnIndexes, input.row(), spineRow, context);
             return null;
         } catch (SqlException e) {
             return e.error();

@@ -1,5 +1,6 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.sql.SqlError;
 
 /** What the operators of a stage need from their scheduler. */
@@ -12,4 +13,13 @@ public interface StepContext {
 
     /** Emits a weighted error row in place of a row whose expression failed. */
     void emitError(SqlError error, long weight);
+
+    /** Like {@link #emitError}, for a row whose key exceeds {@link ChangeFormat#MAX_KEY_BYTES}. */
+    void emitLongKeyError(long weight);
+
+    /** Counts bytes that were copied or decoded. A slice ends after about a megabyte. */
+    void countBytes(long byteCount);
+
+    /** Counts a row or key that is about to be built, and fails the dataflow if it is too large for this node. */
+    void countValue(String description, long byteCount);
 }

@@ -6,6 +6,7 @@ import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.LinkedHashMap;
@@ -58,6 +59,8 @@ public final class TopKOperator extends BufferingOperator {
     }
 
     private void applyOneCopy(Object[] row, int sign) {
+        // An element holds the row as a tie-breaking key and as its value.
+        context.countValue("a sorted row", order.estimateBytes(row) + 2 * Values.estimateRowBytes(row));
         byte[] groupKey = KeyCodec.encodeColumns(row, window.groupColumns());
         byte[] element = SortedElements.encode(Bytes.concat(order.encode(row), KeyCodec.encode(row)), row);
         SortedMultiset group = rows.get(groupKey);

@@ -17,10 +17,10 @@ public final class UnionOperator extends Operator {
             Operator input = inputs[inputIndex];
             PollResult result = input.poll();
             if (result != PollResult.END) {
-                return result == PollResult.CHANGE ? emit(input.row(), input.weight()) : result;
+                return result == PollResult.CHANGE ? emit(input.row(), input.weight()) : pause(result);
             }
         }
         inputIndex = 0;
-        return PollResult.END;
+        return pause(PollResult.END);
     }
 }

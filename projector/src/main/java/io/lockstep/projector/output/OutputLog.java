@@ -70,6 +70,14 @@ public final class OutputLog {
         }
     }
 
+    /** Closes the open frame, and adds one with {@code changes}. */
+    public void appendFrame(byte[] changes) {
+        if (payload.size() > 0) {
+            closeFrame(false);
+        }
+        addFrame(changes, false);
+    }
+
     public void endCut() {
         if (payload.size() > 0 || endPosition.part() > 0) {
             closeFrame(true);
@@ -91,7 +99,9 @@ public final class OutputLog {
         for (int i = 0; i < recentFrames.size(); i++) {
             Frame frame = recentFrames.get(i);
             segmentBytes += frame.sizeBytes();
-            if (segmentBytes >= SEGMENT_BYTES || i == recentFrames.size() - 1) {
+            if (segmentBytes >= SEGMENT_BYTES
+                    || i == recentFrames.size() - 1
+                    || recentFrames.get(i + 1).sizeBytes() >= SEGMENT_BYTES) {
                 Segment segment = new Segment(List.copyOf(recentFrames.subList(segmentStart, i + 1)));
                 update.putLazily(toKey(frame.cut(), frame.part()), () -> SEGMENT_CODEC.encode(segment));
                 segmentKeys.add(new StreamPosition(frame.cut(), frame.part()));
@@ -141,9 +151,13 @@ public final class OutputLog {
     }
 
     private void closeFrame(boolean isLast) {
-        Frame frame =
-                new Frame(endPosition.cut(), endPosition.cut(), endPosition.part(), isLast, payload.toByteArray());
+        byte[] changes = isLast ? payload.takeBytes() : payload.toByteArray();
         payload.reset();
+        addFrame(changes, isLast);
+    }
+
+    private void addFrame(byte[] changes, boolean isLast) {
+        Frame frame = new Frame(endPosition.cut(), endPosition.cut(), endPosition.part(), isLast, changes);
         recentFrames.add(frame);
         endPosition = frame.nextPosition();
         onAdvanced.run();
@@ -185,6 +199,9 @@ public final class OutputLog {
                     ? new Frame(position.cut(), endPosition.cut() - 1, 0, true, NO_PAYLOAD)
                     : new Frame(position.cut(), next.cut(), next.part(), next.isLast(), next.payload());
             position = frame.nextPosition();
+            if (!segment.isEmpty() && isConsumed(segment.getLast())) {
+                segment = List.of();
+            }
             return frame;
         }
 

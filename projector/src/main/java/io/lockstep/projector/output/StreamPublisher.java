@@ -9,6 +9,7 @@ import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,20 +23,24 @@ public final class StreamPublisher {
     private static final long SUBSCRIBER_TIMEOUT_NANOS = SECONDS.toNanos(30);
     private static final int TARGET_MESSAGE_BYTES = 512 << 10;
 
+    /** Bounds the stored frames that one call reads, and that wait for a local subscriber's event loop. */
+    private static final int MAX_ROUND_BYTES = 4 << 20;
+
     private final Endpoint endpoint;
     private final Map<StreamId, Publication> publications = new LinkedHashMap<>();
     private final Map<Address, PendingMessage> pendingMessages = new LinkedHashMap<>();
 
     /** The publications that may have frames to send. */
-    private final List<Publication> readyPublications = new ArrayList<>();
+    private final ArrayDeque<Publication> readyPublications = new ArrayDeque<>();
 
     private int subscriberCount;
+    private long remainingRoundBytes;
 
     public StreamPublisher(Endpoint endpoint) {
         this.endpoint = endpoint;
     }
 
-    public void publish(StreamId streamId, OutputLog log, Consumer<RuntimeException> onReadFailure) {
+    public void publish(StreamId streamId, OutputLog log, Consumer<Throwable> onReadFailure) {
         Publication publication = new Publication(log, onReadFailure);
         publications.put(streamId, publication);
         log.setAdvanceListener(() -> markReady(publication));
@@ -61,10 +66,11 @@ public final class StreamPublisher {
             case StreamMessage.Probes(List<StreamMessage.Probe> probes) -> onProbes(subscriber, probes);
             case StreamMessage.Unsubscribe(StreamId streamId, long subscriptionId) ->
                 removeSenders(streamId, subscriber, subscriptionId);
-            case StreamMessage.Credit(StreamId streamId, long subscriptionId, long consumedBytes) -> {
+            case StreamMessage.Credit(StreamId streamId, long subscriptionId, long consumedBytes, int windowBytes) -> {
                 Sender sender = findSender(streamId, subscriber, subscriptionId);
-                if (sender != null) {
-                    sender.consumedBytes = Math.max(sender.consumedBytes, consumedBytes);
+                if (sender != null && consumedBytes > sender.consumedBytes) {
+                    sender.consumedBytes = consumedBytes;
+                    sender.windowBytes = windowBytes;
                     markReady(requireNonNull(publications.get(streamId)));
                 }
             }
@@ -79,15 +85,19 @@ public final class StreamPublisher {
 
     /** Sends what the windows allow, with one message for all streams to a subscriber. Returns the recipient count. */
     public int sendFrames() {
-        for (Publication publication : readyPublications) {
+        remainingRoundBytes = MAX_ROUND_BYTES;
+        while (remainingRoundBytes > 0 && !readyPublications.isEmpty()) {
+            Publication publication = readyPublications.remove();
             publication.isReady = false;
             try {
                 publication.senders.forEach(this::collectFrames);
             } catch (RuntimeException e) {
                 publication.onReadFailure.accept(e);
             }
+            if (remainingRoundBytes <= 0) {
+                markReady(publication);
+            }
         }
-        readyPublications.clear();
         int recipientCount = pendingMessages.size();
         pendingMessages.forEach(this::send);
         pendingMessages.clear();
@@ -121,9 +131,11 @@ public final class StreamPublisher {
 
     private void collectFrames(Sender sender) {
         Frame frame;
-        while (sender.sentBytes - sender.consumedBytes < StreamMessage.WINDOW_BYTES
+        while (remainingRoundBytes > 0
+                && sender.sentBytes - sender.consumedBytes < sender.windowBytes
                 && (frame = sender.reader.readFrame()) != null) {
             sender.sentBytes += frame.sizeBytes();
+            remainingRoundBytes -= frame.sizeBytes();
             PendingMessage message = pendingMessages.computeIfAbsent(sender.subscriber, _ -> new PendingMessage());
             message.subscriptionIds.add(sender.subscriptionId);
             message.frames.add(frame);
@@ -149,6 +161,7 @@ public final class StreamPublisher {
                     subscriber,
                     request.subscriptionId(),
                     reader,
+                    request.windowBytes(),
                     endpoint.loop().nowNanos()));
         }
     }
@@ -196,11 +209,11 @@ public final class StreamPublisher {
 
     private static final class Publication {
         final OutputLog log;
-        final Consumer<RuntimeException> onReadFailure;
+        final Consumer<Throwable> onReadFailure;
         final List<Sender> senders = new ArrayList<>();
         boolean isReady;
 
-        Publication(OutputLog log, Consumer<RuntimeException> onReadFailure) {
+        Publication(OutputLog log, Consumer<Throwable> onReadFailure) {
             this.log = log;
             this.onReadFailure = onReadFailure;
         }
@@ -212,12 +225,19 @@ public final class StreamPublisher {
         final OutputLog.Reader reader;
         long sentBytes;
         long consumedBytes;
+        int windowBytes;
         long lastContactNanos;
 
-        Sender(Address subscriber, long subscriptionId, OutputLog.Reader reader, long lastContactNanos) {
+        Sender(
+                Address subscriber,
+                long subscriptionId,
+                OutputLog.Reader reader,
+                int windowBytes,
+                long lastContactNanos) {
             this.subscriber = subscriber;
             this.subscriptionId = subscriptionId;
             this.reader = reader;
+            this.windowBytes = windowBytes;
             this.lastContactNanos = lastContactNanos;
         }
     }

@@ -6,6 +6,8 @@ import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.output.RetentionLedger;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,13 @@ final class Checkpointer {
     private static final long MAX_UNWRITTEN_OUTPUT_BYTES = 8 << 20;
 
     /** A step that has spilled less than this is not what filled the disk. */
-    private static final long MIN_SPILL_LIMIT_BYTES = 1L << 30;
+    private static final long MIN_SPILL_LIMIT_BYTES = 128 << 20;
+
+    /** Left for the shards' logs, which refuse writes at a quarter of this. */
+    private static final long RESERVED_DISK_BYTES = 1L << 30;
+
+    /** A rough ratio for operator state, whose entries are also overwritten by later spills. */
+    private static final int HEAP_BYTES_PER_STORED_BYTE = 4;
 
     private final StageId stageId;
     private final StageState state;
@@ -34,6 +42,9 @@ final class Checkpointer {
     private boolean isWriting;
     private boolean isRequested;
     private boolean isClosed;
+    private long writingBytes;
+    private long reportedPendingBytes;
+    private int reportedWriteCount;
     private long spillCut;
     private long spilledBytes;
     private long checkpointCut;
@@ -58,6 +69,10 @@ final class Checkpointer {
         return writtenCheckpointCut;
     }
 
+    long getSpilledBytes(long cut) {
+        return cut == spillCut ? spilledBytes : 0;
+    }
+
     /** Requests a checkpoint at the next step boundary, which also releases the output before {@code neededCut}. */
     void request(long completedCut, long neededCut) {
         firstNeededCut = Math.max(firstNeededCut, Math.min(neededCut, completedCut + 1));
@@ -79,11 +94,13 @@ final class Checkpointer {
                 return Stage.Outcome.WAITING;
             }
             isWriting = true;
+            writingBytes = state.dirtyBytes() + output.unwrittenBytes();
             if (isStateDue && !isInStep) {
                 startCheckpoint(currentCut);
                 return null;
             }
             spill = startSpill(currentCut);
+            writingBytes -= state.dirtyBytes();
         }
         if (!state.encodeWriteBack(MAX_SLICE_BYTES)) {
             return Stage.Outcome.YIELDED;
@@ -93,8 +110,19 @@ final class Checkpointer {
         return null;
     }
 
+    /** Brings the scheduler's totals up to date. */
+    void reportPending() {
+        long pendingBytes = isClosed ? 0 : writingBytes + state.dirtyBytes() + output.unwrittenBytes();
+        int writeCount = isWriting && !isClosed ? 1 : 0;
+        services.scheduler().addPending(pendingBytes - reportedPendingBytes, writeCount - reportedWriteCount);
+        reportedPendingBytes = pendingBytes;
+        reportedWriteCount = writeCount;
+    }
+
     void close() {
         isClosed = true;
+        reportPending();
+        services.scheduler().wake();
     }
 
     private boolean isStateDue(boolean isInStep) {
@@ -132,10 +160,13 @@ final class Checkpointer {
     }
 
     private StoreUpdate startSpill(long currentCut) {
-        checkSpillLimit(currentCut);
+        boolean spillsState = state.dirtyBytes() > services.scheduler().getDirtyLimitBytes(true) * 3 / 4;
+        countSpill(
+                currentCut,
+                output.unwrittenBytes() + (spillsState ? state.dirtyBytes() / HEAP_BYTES_PER_STORED_BYTE : 0));
         StoreUpdate update = new StoreUpdate();
         writeOutput(currentCut, update);
-        if (state.dirtyBytes() > services.scheduler().getDirtyLimitBytes(true) * 3 / 4) {
+        if (spillsState) {
             update.delete(stageId.toCheckpointKey());
             isRequested = true;
             state.startWriteBack(update);
@@ -144,13 +175,15 @@ final class Checkpointer {
     }
 
     /** Stops a runaway join at about half of the free disk space, which the shards' logs need too. */
-    private void checkSpillLimit(long currentCut) {
-        spilledBytes = (currentCut == spillCut ? spilledBytes : 0) + output.unwrittenBytes();
+    private void countSpill(long currentCut, long byteCount) {
+        spilledBytes = getSpilledBytes(currentCut) + byteCount;
         spillCut = currentCut;
         long usableBytes = services.usableDiskBytes().getAsLong();
-        if (spilledBytes > Math.max(usableBytes, MIN_SPILL_LIMIT_BYTES)) {
-            throw new IllegalStateException("cut %d has produced %d bytes, and only %d bytes of disk space remain"
-                    .formatted(currentCut, spilledBytes, usableBytes));
+        if (spilledBytes > Math.max(usableBytes - RESERVED_DISK_BYTES, MIN_SPILL_LIMIT_BYTES)) {
+            throw new SqlException(
+                    SqlState.DISK_FULL,
+                    "cut %d has produced %d bytes, and only %d bytes of disk space remain"
+                            .formatted(currentCut, spilledBytes, usableBytes));
         }
     }
 
@@ -167,6 +200,8 @@ final class Checkpointer {
         output.forEachLog(OutputLog::onWritten);
         writtenCheckpointCut = checkpointCut;
         isWriting = false;
+        writingBytes = 0;
+        reportPending();
         services.scheduler().wake();
     }
 }

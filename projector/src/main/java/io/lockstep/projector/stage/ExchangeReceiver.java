@@ -13,7 +13,8 @@ import java.util.List;
 public abstract class ExchangeReceiver extends Operator implements StageInput {
     private final StepContext context;
     private final List<Subscription> subscriptions;
-    private ChangeReader changes = new ChangeReader(new byte[0]);
+    private final ChangeReader noChanges = new ChangeReader(new byte[0]);
+    private ChangeReader changes = noChanges;
     private int sourceIndex;
     private long cut;
 
@@ -47,9 +48,10 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
     public PollResult poll() {
         while (!context.shouldYield()) {
             if (!changes.next()) {
+                changes = noChanges;
                 if (sourceIndex == subscriptions.size()) {
                     sourceIndex = 0;
-                    return PollResult.END;
+                    return pause(PollResult.END);
                 }
                 if (!openNextFrame()) {
                     break;
@@ -58,7 +60,7 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
                 return PollResult.CHANGE;
             }
         }
-        return PollResult.PENDING;
+        return pause(PollResult.PENDING);
     }
 
     @Override

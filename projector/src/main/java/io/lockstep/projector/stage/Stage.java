@@ -8,11 +8,15 @@ import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.operator.UnionOperator;
+import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.cluster.MergedCuts;
+import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +26,12 @@ public final class Stage implements StepContext {
     private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
     private static final int MAX_WORK_PER_SLICE = 8192;
     private static final int WORK_PER_CLOCK_READ = 32;
+    private static final int MAX_BYTES_PER_SLICE = 1 << 20;
+    private static final SqlError KEY_TOO_LONG = new SqlError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "an index key or join key of the view exceeds the limit of " + ChangeFormat.MAX_KEY_BYTES
+                            + " bytes")
+            .withHint("A view without a declared index is indexed by its first column.");
 
     /** Why a slice ended. */
     enum Outcome {
@@ -34,7 +44,7 @@ public final class Stage implements StepContext {
     private final StageId id;
     private final long startCut;
     private final StageServices services;
-    private final Consumer<RuntimeException> onFailure;
+    private final Consumer<Throwable> onFailure;
     private final StageState state;
     private final StageOutput output;
     private final Checkpointer checkpointer;
@@ -48,7 +58,10 @@ public final class Stage implements StepContext {
     private boolean hasFailed;
     private boolean isSliceOver;
     private int workCount;
+    private long countedBytes;
+    private long sliceEndBytes;
     private long sliceStartNanos;
+    private long stepRunningNanos;
 
     /** Resumes from the stored checkpoint, or starts at {@code startCut} if there is none. */
     public Stage(
@@ -56,7 +69,7 @@ public final class Stage implements StepContext {
             long startCut,
             StageOutput.Routing routing,
             StageServices services,
-            Consumer<RuntimeException> onFailure) {
+            Consumer<Throwable> onFailure) {
         this.id = id;
         this.startCut = startCut;
         this.services = services;
@@ -65,7 +78,7 @@ public final class Stage implements StepContext {
         StageCheckpoint checkpoint = stored != null ? stored : StageCheckpoint.createInitial(startCut);
         completedCut = checkpoint.completedCut();
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
-        output = new StageOutput(id, routing, checkpoint, services, onFailure);
+        output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
         checkpointer = new Checkpointer(id, checkpoint, state, output, services);
     }
 
@@ -81,6 +94,27 @@ public final class Stage implements StepContext {
     /** Returns the cut of the last checkpoint that the store has, which is durable after its next flush. */
     public long getWrittenCheckpointCut() {
         return checkpointer.writtenCheckpointCut();
+    }
+
+    /** Returns the duration of the current step's slices, without the waits between them. */
+    public long getStepRunningNanos() {
+        return stepRunningNanos;
+    }
+
+    /** Returns how much the current step has written to the store. */
+    public long getSpilledBytes() {
+        return isInStep ? checkpointer.getSpilledBytes(stepCut) : 0;
+    }
+
+    public boolean hasFailed() {
+        return hasFailed;
+    }
+
+    /** Stops running slices, and returns false if the stage had already failed. */
+    public boolean markFailed() {
+        boolean isFirstFailure = !hasFailed;
+        hasFailed = true;
+        return isFirstFailure;
     }
 
     public <T extends StageInput> T addInput(T input) {
@@ -121,8 +155,9 @@ public final class Stage implements StepContext {
             if (workCount == WORK_PER_CLOCK_READ) {
                 sliceStartNanos = nowNanos;
             }
-            isSliceOver = workCount >= MAX_WORK_PER_SLICE || nowNanos - sliceStartNanos >= SLICE_NANOS;
+            isSliceOver |= workCount >= MAX_WORK_PER_SLICE || nowNanos - sliceStartNanos >= SLICE_NANOS;
         }
+        isSliceOver |= sumProcessedBytes() > sliceEndBytes;
         return isSliceOver;
     }
 
@@ -136,21 +171,60 @@ public final class Stage implements StepContext {
         output.writeError(error, weight);
     }
 
+    @Override
+    public void emitLongKeyError(long weight) {
+        state.checkLongValuesSupported();
+        emitError(KEY_TOO_LONG, weight);
+    }
+
+    @Override
+    public void countBytes(long byteCount) {
+        countedBytes += byteCount;
+    }
+
+    @Override
+    public void countValue(String description, long byteCount) {
+        if (byteCount > services.maxValueBytes()) {
+            throw new ValueTooLargeException(description, byteCount, services.maxValueBytes());
+        }
+        countedBytes += byteCount;
+    }
+
     boolean isInStep() {
         return isInStep;
+    }
+
+    void addStepRunningNanos(long nanos) {
+        stepRunningNanos += nanos;
     }
 
     /** Runs steps up to the latest cut. A failure stops only this stage, because its state can be recomputed. */
     Outcome runSlice() {
         workCount = 0;
         isSliceOver = false;
+        sliceEndBytes = sumProcessedBytes() + MAX_BYTES_PER_SLICE;
         try {
-            return hasFailed ? Outcome.WAITING : runSteps();
-        } catch (RuntimeException e) {
-            hasFailed = true;
+            if (hasFailed) {
+                return Outcome.WAITING;
+            }
+            Outcome outcome = runSteps();
+            if (sumProcessedBytes()
+                    > sliceEndBytes) { // Starts the write that the slice has made due before another stage adds its
+                // own.
+                if (checkpointer.advance(isInStep ? stepCut : completedCut, isInStep) == Outcome.YIELDED) {
+                    outcome = Outcome.YIELDED;
+                }
+            }
+            checkpointer.reportPending();
+            return outcome;
+        } catch (RuntimeException | StackOverflowError e) {
             onFailure.accept(e);
             return Outcome.WAITING;
         }
+    }
+
+    private long sumProcessedBytes() {
+        return countedBytes + state.getLoadedBytes() + output.getTotalBytes();
     }
 
     private Outcome runSteps() {
@@ -165,10 +239,14 @@ public final class Stage implements StepContext {
             if (!isInStep && !startStep(latestCut, mergedCuts)) {
                 return Outcome.WAITING;
             }
+            if (isInStep && services.scheduler().mustAwaitWrites()) {
+                return Outcome.WAITING;
+            }
             if (isInStep && !drainRoot()) {
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
             isInStep = false;
+            stepRunningNanos = 0;
             completedCut = stepCut;
             output.forEachLog(OutputLog::endCut);
         }
@@ -207,6 +285,7 @@ public final class Stage implements StepContext {
     private boolean drainRoot() {
         Operator.PollResult result;
         while ((result = root.poll()) == Operator.PollResult.CHANGE) {
+            countValue("an exchanged row", Values.estimateRowBytes(root.row()));
             output.writeRow(root.row(), root.weight());
         }
         return result == Operator.PollResult.END;

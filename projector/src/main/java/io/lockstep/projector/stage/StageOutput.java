@@ -1,12 +1,14 @@
 package io.lockstep.projector.stage;
 
 import io.lockstep.projector.operator.EncodedChange;
+import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.output.StreamPublisher;
+import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.StreamId;
-import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.SqlError;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
@@ -37,19 +39,25 @@ public final class StageOutput {
     }
 
     private final StageId stageId;
+    private final StageState state;
+    private final int maxValueBytes;
     private final Routing routing;
     private final StreamPublisher publisher;
     private final OutputLog[] logs;
     private final EncodedChange buffer = new EncodedChange();
     private long unwrittenBytes;
+    private long totalBytes;
 
     StageOutput(
             StageId stageId,
             Routing routing,
             StageCheckpoint checkpoint,
+            StageState state,
             StageServices services,
-            Consumer<RuntimeException> onFailure) {
+            Consumer<Throwable> onFailure) {
         this.stageId = stageId;
+        this.state = state;
+        this.maxValueBytes = services.maxValueBytes();
         this.routing = routing;
         this.publisher = services.publisher();
         logs = new OutputLog[routing.consumerPartitions().length];
@@ -68,6 +76,7 @@ public final class StageOutput {
         buffer.reset(EncodedChange.ALL_PARTITIONS, ChangeFormat.SPINE_CHANNEL, weight);
         RowCodec.write(buffer.value(), row);
         write(buffer, routing.rowDestination().applyAsInt(row));
+        buffer.trim();
     }
 
     void writeError(SqlError error, long weight) {
@@ -83,6 +92,10 @@ public final class StageOutput {
                 partition == EncodedChange.ALL_PARTITIONS
                         ? partition
                         : routing.viewPartitionDestination().applyAsInt(partition));
+    }
+
+    long getTotalBytes() {
+        return totalBytes;
     }
 
     long unwrittenBytes() {
@@ -115,12 +128,36 @@ public final class StageOutput {
 
     private void write(EncodedChange change, int destination) {
         int endIndex = destination == EncodedChange.ALL_PARTITIONS ? logs.length : destination + 1;
+        boolean isLarge = change.value().size() >= LargeArrays.MIN_BYTES;
         for (int i = Math.max(destination, 0); i < endIndex; i++) {
-            ByteWriter payload = logs[i].payload();
-            int previousSize = payload.size();
-            change.writeTo(payload, stageId.stage() != StreamId.VIEW_STAGE);
-            unwrittenBytes += payload.size() - previousSize;
-            logs[i].endChange();
+            int byteCount = isLarge ? appendFrame(change, logs[i]) : appendChange(change, logs[i]);
+            unwrittenBytes += byteCount;
+            totalBytes += byteCount;
         }
+    }
+
+    private int appendChange(EncodedChange change, OutputLog log) {
+        int previousSize = log.payload().size();
+        change.writeTo(log.payload(), isRelayed());
+        int byteCount = log.payload().size() - previousSize;
+        log.endChange();
+        return byteCount;
+    }
+
+    /** Gives a large change a frame of its own, which all its view partitions share unless it is relayed. */
+    private int appendFrame(EncodedChange change, OutputLog log) {
+        state.checkLongValuesSupported();
+        if (isRelayed()
+                && change.viewPartition() != EncodedChange.ALL_PARTITIONS
+                && unwrittenBytes > 3L * maxValueBytes) {
+            throw new ValueTooLargeException("the output for one row", unwrittenBytes, 3L * maxValueBytes);
+        }
+        byte[] payload = change.toPayload(isRelayed());
+        log.appendFrame(payload);
+        return payload.length;
+    }
+
+    private boolean isRelayed() {
+        return stageId.stage() != StreamId.VIEW_STAGE;
     }
 }

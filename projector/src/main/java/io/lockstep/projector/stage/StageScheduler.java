@@ -16,11 +16,15 @@ import java.util.Set;
 public final class StageScheduler {
     private static final long MIN_DIRTY_LIMIT_BYTES = 16 << 10;
     private static final long MAX_DIRTY_LIMIT_BYTES = 128 << 20;
+    private static final long MIN_PENDING_LIMIT_BYTES = 4 << 20;
 
     /** When other work keeps the loop for longer than this between two slices, builds pause for as long. */
     private static final long BUSY_LOOP_NANOS = MILLISECONDS.toNanos(2);
 
     private static final long MAX_BUILD_PAUSE_NANOS = MILLISECONDS.toNanos(5);
+
+    /** Follows a round that could not send everything. */
+    private static final long SEND_PAUSE_NANOS = MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final StateCache cache;
@@ -30,6 +34,8 @@ public final class StageScheduler {
     private final ArrayDeque<Stage> backloggedStages = new ArrayDeque<>();
     private final Set<Stage> wokenStages = new HashSet<>();
     private final SendPacer sendPacer;
+    private long pendingBytes;
+    private int writingStageCount;
     private int stageCount;
     private int openStepCount;
     private boolean isSendScheduled;
@@ -78,6 +84,17 @@ public final class StageScheduler {
     long getDirtyLimitBytes(boolean isInStep) {
         long limitBytes = divideDirtyBudget(stageCount);
         return isInStep ? limitBytes + divideDirtyBudget(openStepCount) : limitBytes;
+    }
+
+    /** Counts the state and output that the store does not have yet, and the stages that are writing theirs. */
+    void addPending(long byteCount, int writeCount) {
+        pendingBytes += byteCount;
+        writingStageCount += writeCount;
+    }
+
+    /** Returns whether large values have taken the stages beyond their limits, so that no step may continue. */
+    boolean mustAwaitWrites() {
+        return writingStageCount > 0 && pendingBytes > Math.max(dirtyBudgetBytes, MIN_PENDING_LIMIT_BYTES);
     }
 
     void add(Stage stage) {
@@ -131,7 +148,15 @@ public final class StageScheduler {
 
     private void runSlice(Stage stage) {
         boolean wasInStep = stage.isInStep();
+        long startCut = stage.completedCut();
+        long startNanos = wasInStep ? loop.nowNanos() : 0;
         Stage.Outcome outcome = stage.runSlice();
+        if (wasInStep && stage.completedCut() == startCut) {
+            stage.addStepRunningNanos(loop.nowNanos() - startNanos);
+        }
+        if (wasInStep || stage.isInStep()) {
+            cache.evictExcess();
+        }
         openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
         (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
     }
@@ -145,7 +170,9 @@ public final class StageScheduler {
         if (delayNanos <= 0) {
             sendPacer.recordSend(nowNanos, publisher.sendFrames());
             sendPacer.startBatch(nowNanos, publisher.subscriberCount());
-        } else if (backloggedStages.isEmpty() && !isSendScheduled) {
+            delayNanos = SEND_PAUSE_NANOS;
+        }
+        if (publisher.mayHaveFramesToSend() && backloggedStages.isEmpty() && !isSendScheduled) {
             isSendScheduled = true;
             loop.schedule(delayNanos, () -> {
                 isSendScheduled = false;

@@ -16,4 +16,5 @@ public record StageServices(
         StreamPublisher publisher,
         StageScheduler scheduler,
         long outputRetentionBytes,
+        int maxValueBytes,
         LongSupplier usableDiskBytes) {}

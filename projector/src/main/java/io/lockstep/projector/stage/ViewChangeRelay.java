@@ -21,6 +21,7 @@ public final class ViewChangeRelay extends ExchangeReceiver {
     boolean acceptChange(ChangeReader reader) {
         change.readFrom(reader);
         sink.accept(change);
+        change.trim();
         return false;
     }
 }

@@ -35,6 +35,26 @@ final class MultisetNode extends StateEntry {
     }
 
     byte[] copyElement(int index) {
+        return isReference(index) ? getLongElements().readElement(elements, getStartOffset(index)) : copyStored(index);
+    }
+
+    /** Returns the entry at {@code index} for {@link #insert} into another node. */
+    byte[] shareStored(int index) {
+        byte[] stored = copyStored(index);
+        getLongElements().retain(stored);
+        return stored;
+    }
+
+    /** Returns whether the entry at {@code index} refers to one of the {@link LongElements}. */
+    boolean isReference(int index) {
+        return endOffsets[index] - getStartOffset(index) == LongElements.REFERENCE_BYTES;
+    }
+
+    LongElements getLongElements() {
+        return table.state().longElements();
+    }
+
+    private byte[] copyStored(int index) {
         return Arrays.copyOfRange(elements, getStartOffset(index), endOffsets[index]);
     }
 
@@ -44,8 +64,10 @@ final class MultisetNode extends StateEntry {
         int high = size - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int comparison = Arrays.compareUnsigned(
-                    elements, getStartOffset(middle), endOffsets[middle], element, 0, element.length);
+            int comparison = isReference(middle)
+                    ? getLongElements().compare(elements, getStartOffset(middle), element)
+                    : Arrays.compareUnsigned(
+                            elements, getStartOffset(middle), endOffsets[middle], element, 0, element.length);
             if (comparison == 0) {
                 return middle;
             } else if (comparison < 0) {
@@ -84,6 +106,9 @@ final class MultisetNode extends StateEntry {
     void remove(int index) {
         int start = getStartOffset(index);
         int end = endOffsets[index];
+        if (isReference(index)) {
+            getLongElements().release(elements, start);
+        }
         System.arraycopy(elements, end, elements, start, getStartOffset(size) - end);
         size--;
         System.arraycopy(values, index + 1, values, index, size - index);

@@ -9,6 +9,6 @@ public final class MultisetTable {
     }
 
     public SortedMultiset get(byte[] key) {
-        return new SortedMultiset(nodes, key);
+        return new SortedMultiset(nodes, nodes.shortenKey(key));
     }
 }

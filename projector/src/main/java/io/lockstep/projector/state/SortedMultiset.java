@@ -40,11 +40,11 @@ public final class SortedMultiset {
 
         /** Returns the array that holds the element from {@link #elementOffset} on. It must not be modified. */
         public byte[] elementArray() {
-            return leaf.elements();
+            return leaf.isReference(index) ? element() : leaf.elements();
         }
 
         public int elementOffset() {
-            return leaf.getStartOffset(index);
+            return leaf.isReference(index) ? 0 : leaf.getStartOffset(index);
         }
 
         public long weight() {
@@ -130,7 +130,7 @@ public final class SortedMultiset {
         checkState(
                 weight != 0 && oldWeight + weight >= 0, "cannot add weight %s to multiplicity %s", weight, oldWeight);
         if (index < 0) {
-            leaf.insert(-index - 1, element, weight);
+            leaf.insert(-index - 1, leaf.getLongElements().store(element), weight);
         } else if (oldWeight + weight == 0) {
             leaf.remove(index);
         } else {
@@ -143,7 +143,7 @@ public final class SortedMultiset {
         long siblingId = ++root.lastNodeId;
         MultisetNode sibling = getNode(siblingId);
         child.moveTail(child.size / 2, sibling);
-        parent.insert(index + 1, sibling.copyElement(0), siblingId);
+        parent.insert(index + 1, sibling.shareStored(0), siblingId);
         parent.markDirty();
     }
 

@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The state tables of one stage, and their entries that the store does not have yet. */
 public final class StageState {
+    /** The tables of {@link LongElements} have this number and the next. */
+    private static final int FIRST_SHARED_TABLE_NUMBER = 1 << 24;
+
     private final StateCache cache;
     private final byte[] prefix;
     private final boolean isRecovered;
+    private final LongElements longElements;
     private List<StateEntry> dirtyEntries = new ArrayList<>();
     private @Nullable WriteBack writeBack;
 
@@ -22,20 +26,45 @@ public final class StageState {
     private long dirtyBytes;
     private long cachedBytes;
     private int tableCount;
+    private boolean hasInlineLongValues;
 
     /** {@code isRecovered} tells whether the store may already have keys under {@code prefix}. */
     public StageState(StateCache cache, byte[] prefix, boolean isRecovered) {
         this.cache = cache;
         this.prefix = prefix;
         this.isRecovered = isRecovered;
+        longElements = new LongElements(
+                this,
+                createTable(FIRST_SHARED_TABLE_NUMBER, LongElements.Header::new),
+                createTable(FIRST_SHARED_TABLE_NUMBER + 1, LongElements.Chunk::new));
+    }
+
+    /** Declares that the stored state or output may hold long keys and values as release 0.3.0 wrote them. */
+    public void markInlineLongValues() {
+        hasInlineLongValues = true;
+    }
+
+    /** Fails such a dataflow where its state or output would differ, so that it is rebuilt. */
+    public void checkLongValuesSupported() {
+        checkState(!hasInlineLongValues, "an earlier release built its state, which cannot hold long values");
     }
 
     /** Creates the next table. Tables are numbered in creation order, which is therefore part of the stored format. */
     public <E extends StateEntry> StateTable<E> createTable(BiFunction<StateTable<E>, byte[], E> entryFactory) {
+        return createTable(tableCount++, entryFactory);
+    }
+
+    private <E extends StateEntry> StateTable<E> createTable(
+            int number, BiFunction<StateTable<E>, byte[], E> entryFactory) {
         ByteWriter tablePrefix = new ByteWriter();
         tablePrefix.writeBytes(prefix);
-        tablePrefix.writeVarInt(tableCount++);
+        tablePrefix.writeVarInt(number);
         return new StateTable<>(this, tablePrefix.toByteArray(), isRecovered, entryFactory);
+    }
+
+    /** Returns a number that grows, within a slice, by the size of the state that is created or read from the store. */
+    public long getLoadedBytes() {
+        return cachedBytes + longElements.getReadBytes();
     }
 
     public long dirtyBytes() {
@@ -73,6 +102,10 @@ public final class StageState {
             cache.removeEntriesOf(this);
             addCachedBytes(-cachedBytes);
         }
+    }
+
+    LongElements longElements() {
+        return longElements;
     }
 
     StateCache cache() {

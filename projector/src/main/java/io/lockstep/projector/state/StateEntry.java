@@ -43,7 +43,7 @@ public abstract class StateEntry {
     /** Restores into a new entry what {@link #write} wrote. */
     protected abstract void read(ByteReader input);
 
-    /** Returns the approximate heap size of the subclass's fields, in constant time. */
+    /** Returns the approximate heap size of the subclass's fields, cheaply. */
     protected abstract int estimateBytes();
 
     public final byte[] keyBytes() {

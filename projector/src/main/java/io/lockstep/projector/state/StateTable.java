@@ -1,5 +1,6 @@
 package io.lockstep.projector.state;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.storage.KeyCodec;
@@ -21,6 +22,11 @@ public final class StateTable<E extends StateEntry> {
 
     /** About 128 small entries. */
     private static final int PRELOAD_BYTES = 24 << 10;
+
+    /** A longer key is replaced by its digest, behind a byte that starts no encoded key. */
+    private static final int MAX_KEY_BYTES = 1 << 10;
+
+    private static final byte[] DIGEST_MARKER = {(byte) 0xFF};
 
     private final StageState state;
     private final byte[] prefix;
@@ -45,7 +51,8 @@ public final class StateTable<E extends StateEntry> {
         this.entryFactory = entryFactory;
     }
 
-    public E get(byte[] key) {
+    public E get(byte[] fullKey) {
+        byte[] key = shortenKey(fullKey);
         E entry = findCached(key);
         if (entry == null) {
             return load(key);
@@ -81,6 +88,24 @@ public final class StateTable<E extends StateEntry> {
         }
     }
 
+    /** Like {@link #get}, but caches nothing. The entry must not be modified. */
+    E peek(byte[] key) {
+        E entry = findCached(key);
+        return entry != null ? entry : decodeEntry(key, readStored(key));
+    }
+
+    byte[] shortenKey(byte[] key) {
+        if (key.length <= MAX_KEY_BYTES) {
+            return key;
+        }
+        state.checkLongValuesSupported();
+        return Bytes.concat(DIGEST_MARKER, computeDigest(key));
+    }
+
+    static byte[] computeDigest(byte[] bytes) {
+        return Hashing.sha256().hashBytes(bytes).asBytes();
+    }
+
     StageState state() {
         return state;
     }
@@ -112,8 +137,12 @@ public final class StateTable<E extends StateEntry> {
         return packed;
     }
 
+    private byte @Nullable [] readStored(byte[] key) {
+        return hasUncachedKeys ? state.cache().readStored(toStoreKey(key)) : null;
+    }
+
     private E load(byte[] key) {
-        E entry = addEntry(key, hasUncachedKeys ? state.cache().readStored(toStoreKey(key)) : null);
+        E entry = addEntry(key, readStored(key));
         if (nextPreloadKey != null && ++missesSincePreload == MISSES_PER_PRELOAD) {
             missesSincePreload = 0;
             preloadEntries(nextPreloadKey);
@@ -140,11 +169,16 @@ public final class StateTable<E extends StateEntry> {
         hasUncachedKeys = nextPreloadKey != null;
     }
 
-    private E addEntry(byte[] key, byte @Nullable [] stored) {
+    private E decodeEntry(byte[] key, byte @Nullable [] stored) {
         E entry = entryFactory.apply(this, key);
         if (stored != null) {
             entry.read(new ByteReader(stored));
         }
+        return entry;
+    }
+
+    private E addEntry(byte[] key, byte @Nullable [] stored) {
+        E entry = decodeEntry(key, stored);
         if (++entryCount > buckets.length / 2) {
             @Nullable StateEntry[] chains = buckets;
             buckets = new StateEntry[chains.length * 2];

@@ -23,7 +23,7 @@ public final class StoreUpdate {
         keyChanges.add(new KeyChange(key, value));
     }
 
-    /** Defers the encoding of a large immutable value to the writing thread. */
+    /** Defers the encoding of a large immutable value to the writing thread. It may be written before the other changes. */
     public void putLazily(byte[] key, Supplier<byte[]> value) {
         lazyPuts.add(batch -> batch.put(key, value.get()));
     }
@@ -40,8 +40,13 @@ public final class StoreUpdate {
         deleteRange(prefix, KeyCodec.prefixEnd(prefix));
     }
 
-    /** Writes one batch, and may block. */
+    /** May block. */
     public void applyTo(StateStore store) {
+        for (Consumer<StateStore.Batch> put : lazyPuts) {
+            StateStore.Batch single = store.newBatch();
+            put.accept(single);
+            single.write();
+        }
         StateStore.Batch batch = store.newBatch();
         // Sorted insertions into the memtable have far fewer cache misses.
         keyChanges.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
@@ -52,7 +57,7 @@ public final class StoreUpdate {
                 batch.put(change.key(), change.value());
             }
         }
-        lazyPuts.forEach(put -> put.accept(batch));
+
         deletedRanges.forEach(range -> batch.deleteRange(range.from(), range.to()));
         batch.write();
     }

@@ -44,9 +44,9 @@ final class WriteBack {
         if (entry.isEmpty()) {
             update.delete(storeKey);
         } else {
-            buffer.reset();
+
             entry.write(buffer);
-            update.put(storeKey, buffer.toByteArray());
+            update.put(storeKey, buffer.takeBytes());
         }
     }
 }

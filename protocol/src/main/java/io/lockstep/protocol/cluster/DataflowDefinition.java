@@ -31,7 +31,7 @@ public record DataflowDefinition(
         int viewPartitions,
         int compilerVersion) {
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
-    public static final int COMPILER_VERSION = 2;
+    public static final int COMPILER_VERSION = 3;
 
     /** Marks a dataflow without view replicas, whose output a gateway streams to one session. */
     public static final int CHANGE_FEED_INDEX_ID = 0;
@@ -63,7 +63,12 @@ public record DataflowDefinition(
 
     /** Returns whether this release cannot continue the dataflow. Unpartitioned ones have never changed. */
     public boolean needsRebuild() {
-        return compilerVersion < COMPILER_VERSION && (viewPartitions > 1 || projectorPartitions > 1);
+        return compilerVersion < 2 && (viewPartitions > 1 || projectorPartitions > 1);
+    }
+
+    /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */
+    public boolean hasInlineLongValues() {
+        return compilerVersion < 3;
     }
 
     public IndexLayout planLayout() {

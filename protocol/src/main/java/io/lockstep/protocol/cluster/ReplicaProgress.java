@@ -1,5 +1,6 @@
 package io.lockstep.protocol.cluster;
 
+import io.lockstep.sql.SqlError;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsDone table rows that a projector's initial scan has consumed
  * @param rowsTotal an estimate of the final {@code rowsDone}
  * @param failure why the replica cannot continue without a sibling's state. Once all live replicas of a partition
- *     report one, the controller rebuilds the dataflow under a new id.
+ *     report one, the controller rebuilds the dataflow under a new id. See {@link ReplicaFailures}.
  * @param readCost the work of all reads that a view replica has served since it started, in rows
  */
 public record ReplicaProgress(
@@ -22,7 +23,7 @@ public record ReplicaProgress(
         long checkpointCut,
         long rowsDone,
         long rowsTotal,
-        @Nullable String failure,
+        @Nullable SqlError failure,
         long readCost) {
     public static final long NO_CUT = -1;
 }

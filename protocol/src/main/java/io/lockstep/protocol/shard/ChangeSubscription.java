@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeSubscription {
     private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
     private static final int MAX_BACKOFF_SHIFT = 4;
+    /** Extends the stall timeout for a large entry: 16 MB per second. */
+    private static final long TRANSFER_NANOS_PER_BYTE = 60;
+
     private static final long LEADER_RETRY_NANOS = SECONDS.toNanos(2);
 
     private final ChangeStreamClient client;
@@ -31,6 +34,8 @@ public final class ChangeSubscription {
     private final Set<Integer> truncatedNodeIds = new HashSet<>();
     private long receivedIndex;
     private long bufferedBytes;
+    private int blockedEntryBytes;
+    private boolean isBlockedEntryRequested;
     private int nodeId = -1;
     private int epoch;
     private long cutIndexAtConnect;
@@ -80,6 +85,19 @@ public final class ChangeSubscription {
         return entry;
     }
 
+    /** Returns the size of the next entry if it exceeds the window and needs {@link #requestBlockedEntry}, or else 0. */
+    public int getBlockedEntryBytes() {
+        return isBlockedEntryRequested ? 0 : blockedEntryBytes;
+    }
+
+    /** Extends the window for the next entry, once the consumer has the memory for it. */
+    public void requestBlockedEntry() {
+        if (getBlockedEntryBytes() > 0) {
+            isBlockedEntryRequested = true;
+            sendDemand(computeByteLimit());
+        }
+    }
+
     /** Returns whether every reachable replica has discarded the entry after {@link #receivedIndex}. */
     public boolean isTruncated() {
         return !truncatedNodeIds.isEmpty()
@@ -126,15 +144,19 @@ public final class ChangeSubscription {
         if (advanced) {
             append(range, now);
         }
+        if (range.blockedEntryBytes() > 0 && !isBlockedEntryRequested) {
+            blockedEntryBytes = range.blockedEntryBytes();
+        }
         if (shouldMoveTo(range.leaderId(), now)) {
             connect(range.leaderId(), now);
         }
-        return advanced;
+        return advanced || getBlockedEntryBytes() > 0;
     }
 
     /** The leader has new entries first, but may have discarded old ones that the current replica still has. */
     private boolean shouldMoveTo(int leaderId, long now) {
         return leaderId >= 0
+                && !isBlockedEntryRequested
                 && leaderId != nodeId
                 && receivedIndex >= cutIndexAtConnect
                 && (leaderId != failedNodeId || now - lastFailoverNanos > LEADER_RETRY_NANOS);
@@ -147,16 +169,21 @@ public final class ChangeSubscription {
             epochReceivedBytes += entry.payload().length;
         }
         receivedIndex = range.throughIndex();
+        blockedEntryBytes = 0;
+        isBlockedEntryRequested = false;
         lastProgressNanos = now;
         consecutiveStallCount = 0;
         truncatedNodeIds.clear();
     }
 
     void checkTimeouts(long now) {
-        if (receivedIndex >= cluster.latestCut().indexes()[shardId] || epochReceivedBytes >= grantedByteLimit) {
+        if (receivedIndex >= cluster.latestCut().indexes()[shardId]
+                || epochReceivedBytes >= grantedByteLimit
+                || getBlockedEntryBytes() > 0) {
             lastProgressNanos = now;
         }
-        if (now - lastProgressNanos > STALL_TIMEOUT_NANOS << Math.min(consecutiveStallCount, MAX_BACKOFF_SHIFT)) {
+        long timeoutNanos = STALL_TIMEOUT_NANOS + blockedEntryBytes * TRANSFER_NANOS_PER_BYTE;
+        if (now - lastProgressNanos > timeoutNanos << Math.min(consecutiveStallCount, MAX_BACKOFF_SHIFT)) {
             consecutiveStallCount++;
             failedNodeId = nodeId;
             lastFailoverNanos = now;
@@ -168,7 +195,11 @@ public final class ChangeSubscription {
     }
 
     private long computeByteLimit() {
-        return Math.max(0, epochReceivedBytes + windowBytes - bufferedBytes);
+        long creditBytes = windowBytes - bufferedBytes;
+        return Math.max(
+                0,
+                epochReceivedBytes
+                        + (isBlockedEntryRequested ? Math.max(creditBytes, blockedEntryBytes) : creditBytes));
     }
 
     private void sendDemand(long byteLimit) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowChangeCursor {
     private final ByteReader input;
+    private int changeOffset;
     private int flags;
     private long storageId;
     private int keyOffset;
@@ -30,6 +31,15 @@ public final class RowChangeCursor {
         }
     }
 
+    private RowChangeCursor(ByteReader changes) {
+        input = changes;
+    }
+
+    /** Starts before the first of {@code changes}, which lack the header of an entry. */
+    public static RowChangeCursor ofChanges(byte[] changes) {
+        return new RowChangeCursor(new ByteReader(changes));
+    }
+
     /** Advances to the next change of a table row, and returns false at the end. */
     public boolean next() {
         while (nextIncludingIndexEntries()) {
@@ -44,6 +54,7 @@ public final class RowChangeCursor {
         if (!input.hasRemaining()) {
             return false;
         }
+        changeOffset = input.position();
         flags = input.readByte();
         storageId = input.readVarLong();
         keyLength = input.readVarInt();
@@ -57,6 +68,14 @@ public final class RowChangeCursor {
 
     public byte[] bytes() {
         return input.array();
+    }
+
+    public int changeOffset() {
+        return changeOffset;
+    }
+
+    public int changeLength() {
+        return input.position() - changeOffset;
     }
 
     public long storageId() {

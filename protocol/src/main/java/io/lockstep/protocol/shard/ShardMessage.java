@@ -2,6 +2,7 @@ package io.lockstep.protocol.shard;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.plan.ScanFragment;
@@ -48,6 +49,7 @@ public sealed interface ShardMessage extends Message {
      *
      * @param maxBytes the page ends after about this many bytes of stored rows
      * @param fragment what to compute from the rows, or null to return them as they are stored
+     * @param maxRowBytes the page ends before a wider stored row, and fails with 53200 if that would be its first
      */
     record ScanRequest(
             int shardId,
@@ -58,9 +60,28 @@ public sealed interface ShardMessage extends Message {
             byte[] toKey,
             int maxBytes,
             Access access,
-            @Nullable ScanFragment fragment)
+            @Nullable ScanFragment fragment,
+            int maxRowBytes)
             implements ShardMessage {
         public static final int SMALL_PAGE_BYTES = 16 << 10;
+
+        public ScanRequest(
+                int shardId,
+                long term,
+                long index,
+                long storageId,
+                byte[] fromKey,
+                byte[] toKey,
+                int maxBytes,
+                Access access,
+                @Nullable ScanFragment fragment) {
+            this(shardId, term, index, storageId, fromKey, toKey, maxBytes, access, fragment, Integer.MAX_VALUE);
+        }
+
+        public ScanRequest withMaxRowBytes(int byteCount) {
+            return new ScanRequest(
+                    shardId, term, index, storageId, fromKey, toKey, maxBytes, access, fragment, byteCount);
+        }
 
         /** How to read the range. */
         public enum Access {
@@ -96,7 +117,8 @@ public sealed interface ShardMessage extends Message {
      * The state of one subscription.
      *
      * @param epoch a higher value restarts the stream after {@code receivedIndex}
-     * @param byteLimit the replica sends while it has sent fewer bytes in this epoch; negative to unsubscribe
+     * @param byteLimit the replica sends while it has sent fewer bytes in this epoch, and a large entry only if it
+     *     fits; negative to unsubscribe
      * @param cutTerm with {@code cutIndex}, a position that is known to be committed
      */
     record StreamDemand(
@@ -110,12 +132,13 @@ public sealed interface ShardMessage extends Message {
             long cutIndex) {}
 
     /** What one loop iteration produced for one subscriber. */
-    record StreamRanges(List<StreamRange> ranges) implements ShardMessage {}
+    record StreamRanges(List<StreamRange> ranges) implements ShardMessage, BulkMessage {}
 
     /**
      * The transactions in {@code (afterIndex, throughIndex]}.
      *
      * @param truncated whether the replica has discarded the entry after {@code throughIndex}
+     * @param blockedEntryBytes the size of the entry after {@code throughIndex} if it needs more credit, or else 0
      */
     record StreamRange(
             long subscriptionId,
@@ -124,5 +147,6 @@ public sealed interface ShardMessage extends Message {
             long throughIndex,
             List<ChangeEntry> entries,
             int leaderId,
-            boolean truncated) {}
+            boolean truncated,
+            int blockedEntryBytes) {}
 }

@@ -16,7 +16,6 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
-import io.lockstep.storage.KeyCodec;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashSet;
@@ -46,29 +45,6 @@ public final class ShardScanner {
         this.rpc = RpcEndpoint.bindClient(runtime.network(), lane);
         this.loop = runtime.loop(lane);
         preferredNodeIds.defaultReturnValue(runtime.nodeId());
-    }
-
-    /** Reads one page of a whole table. The first page has an empty {@code fromKey}. */
-    public Cancellable scan(
-            Cut cut,
-            int shardId,
-            long storageId,
-            byte[] fromKey,
-            Consumer<ScanPage> onPage,
-            Consumer<SqlError> onError) {
-        return scan(
-                new ScanRequest(
-                        shardId,
-                        cut.term(shardId),
-                        cut.index(shardId),
-                        storageId,
-                        fromKey,
-                        KeyCodec.prefixEnd(new byte[0]),
-                        DEFAULT_PAGE_BYTES,
-                        ScanRequest.Access.FORWARD,
-                        null),
-                onPage,
-                onError);
     }
 
     /**

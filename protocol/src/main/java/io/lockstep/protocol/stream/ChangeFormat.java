@@ -3,6 +3,7 @@ package io.lockstep.protocol.stream;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlError;
+import java.nio.ByteBuffer;
 
 /**
  * The payload of a {@link Frame}: a sequence of (channel, key, value, weight), to be applied in order. The sum of the
@@ -24,6 +25,9 @@ public final class ChangeFormat {
      */
     public static final int FIRST_LOOKUP_CHANNEL = 2;
 
+    /** A row with a longer index or lookup key becomes an error row. */
+    public static final int MAX_KEY_BYTES = 256 << 10;
+
     public static final Codec<SqlError> ERROR_CODEC = Codec.of(SqlError.class);
 
     private ChangeFormat() {}
@@ -39,5 +43,20 @@ public final class ChangeFormat {
         payload.writeLengthPrefixed(key, 0, keyLength);
         payload.writeLengthPrefixed(value, 0, valueLength);
         payload.writeSignedVarLong(weight);
+    }
+
+    /** Returns a payload of one change, which it copies only once. */
+    public static byte[] encodeChange(int channel, ByteWriter key, ByteWriter value, long weight) {
+        ByteWriter header = new ByteWriter();
+        header.writeVarInt(channel);
+        header.writeLengthPrefixed(key.array(), 0, key.size());
+        header.writeVarInt(value.size());
+        ByteWriter trailer = new ByteWriter();
+        trailer.writeSignedVarLong(weight);
+        return ByteBuffer.wrap(new byte[header.size() + value.size() + trailer.size()])
+                .put(header.array(), 0, header.size())
+                .put(value.array(), 0, value.size())
+                .put(trailer.array(), 0, trailer.size())
+                .array();
     }
 }

@@ -1,23 +1,26 @@
 package io.lockstep.protocol.stream;
 
+import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Message;
 import java.util.List;
 
 /** The messages between a {@link StreamSubscriber} and the projector service. Any of them may be lost. */
 public sealed interface StreamMessage extends Message {
-    /** A producer sends while the unacknowledged {@link Frame#sizeBytes} of a subscription are below this value. */
+    /** The largest window. A producer sends while the unacknowledged {@link Frame#sizeBytes} are below the window. */
     int WINDOW_BYTES = 1 << 20;
 
     /** Starts sending at {@code position}, and replaces a subscription of the sender to the stream with a lower id. */
-    record Subscribe(StreamId streamId, long subscriptionId, StreamPosition position) implements StreamMessage {}
+    record Subscribe(StreamId streamId, long subscriptionId, StreamPosition position, int windowBytes)
+            implements StreamMessage {}
 
     record Unsubscribe(StreamId streamId, long subscriptionId) implements StreamMessage {}
 
     /** Acknowledges the total size of the frames consumed under {@code subscriptionId}. */
-    record Credit(StreamId streamId, long subscriptionId, long consumedBytes) implements StreamMessage {}
+    record Credit(StreamId streamId, long subscriptionId, long consumedBytes, int windowBytes)
+            implements StreamMessage {}
 
     /** The frames of all streams to one subscriber; frame i belongs to {@code subscriptionIds[i]}. */
-    record Frames(long[] subscriptionIds, List<Frame> frames) implements StreamMessage {}
+    record Frames(long[] subscriptionIds, List<Frame> frames) implements StreamMessage, BulkMessage {}
 
     /** Asks a producer replica for the {@link Status} of streams, and keeps their subscriptions alive. */
     record Probes(List<Probe> probes) implements StreamMessage {}

@@ -20,6 +20,11 @@ import java.util.function.Supplier;
 public final class StreamSubscriber {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
+    /** The frames that wait in all subscriptions together. */
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+    private static final int MIN_WINDOW_BYTES = 8 << 10;
+
     /** Receives the events of one subscription, on the subscriber's event loop. */
     public interface Listener {
         /** Signals that {@link Subscription#poll} has frames again, after it had none. */
@@ -38,6 +43,7 @@ public final class StreamSubscriber {
     private final Int2LongOpenHashMap lastFrameTicks = new Int2LongOpenHashMap();
     private final Map<Integer, List<StreamMessage.Probe>> unsentProbes = new TreeMap<>();
     private final ProducerSelector producers;
+    private long queuedBytes;
     private long tickCount;
     private long lastSubscriptionId;
     private boolean isTickScheduled;
@@ -90,6 +96,20 @@ public final class StreamSubscriber {
     /** Sends {@code probe} at the end of the current tick, in one message with the other probes of {@code nodeId}. */
     void enqueueProbe(int nodeId, StreamMessage.Probe probe) {
         unsentProbes.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(probe);
+    }
+
+    int computeWindowBytes() {
+        return Math.clamp(
+                MAX_QUEUED_BYTES / Math.max(1, subscriptions.size()), MIN_WINDOW_BYTES, StreamMessage.WINDOW_BYTES);
+    }
+
+    void addQueuedBytes(long byteCount) {
+        queuedBytes += byteCount;
+    }
+
+    /** Returns whether frames that exceed their windows have used up the memory. */
+    boolean isFull() {
+        return queuedBytes > MAX_QUEUED_BYTES;
     }
 
     long getLatestCut() {

@@ -1,6 +1,7 @@
 package io.lockstep.protocol.stream;
 
 import io.lockstep.protocol.Service;
+import io.lockstep.runtime.memory.LargeArrays;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,9 @@ public final class Subscription {
     /** Gives a restarting replica time to answer before the position is declared lost. */
     private static final int NOT_RETAINED_TIMEOUT_TICKS = 100;
 
+    /** The first subscriptions of a node cannot know how many will follow. */
+    private static final int MAX_INITIAL_WINDOW_BYTES = 256 << 10;
+
     private final StreamSubscriber subscriber;
     private final StreamId streamId;
     private final Supplier<List<Integer>> producerNodeIds;
@@ -40,6 +44,8 @@ public final class Subscription {
     private long queuedBytes;
     private long receivedBytes;
     private long creditedBytes;
+    private int windowBytes = StreamMessage.WINDOW_BYTES;
+    private boolean hasRefusedFrame;
     private int stalledTicks;
     private long outrunDeadlineTick;
     private int notRetainedTicks;
@@ -67,11 +73,12 @@ public final class Subscription {
     public @Nullable Frame poll() {
         Frame frame = frames.poll();
         if (frame != null) {
-            queuedBytes -= frame.sizeBytes();
+            addQueuedBytes(-frame.sizeBytes());
             long consumedBytes = receivedBytes - queuedBytes;
-            if (consumedBytes - creditedBytes >= StreamMessage.WINDOW_BYTES / 4) {
+            if (consumedBytes - creditedBytes >= windowBytes / 4) {
+                windowBytes = subscriber.computeWindowBytes();
                 creditedBytes = consumedBytes;
-                send(producerNodeId, new StreamMessage.Credit(streamId, subscriptionId, consumedBytes));
+                send(producerNodeId, new StreamMessage.Credit(streamId, subscriptionId, consumedBytes, windowBytes));
             }
         }
         return frame;
@@ -81,6 +88,7 @@ public final class Subscription {
         if (!isClosed) {
             isClosed = true;
             frames.clear();
+            addQueuedBytes(-queuedBytes);
             unsubscribe();
         }
     }
@@ -97,9 +105,16 @@ public final class Subscription {
             }
             return;
         }
+        // The streams of an exchange are consumed in a fixed order, so refusing one for another could deadlock.
+        hasRefusedFrame = frame.sizeBytes() >= LargeArrays.MIN_BYTES
+                && subscriber.isFull()
+                && streamId.stage() == StreamId.VIEW_STAGE;
+        if (hasRefusedFrame) {
+            return;
+        }
         position = frame.nextPosition();
         receivedBytes += frame.sizeBytes();
-        queuedBytes += frame.sizeBytes();
+        addQueuedBytes(frame.sizeBytes());
         stalledTicks = 0;
         markRetained();
         frames.add(frame);
@@ -156,6 +171,9 @@ public final class Subscription {
             listener.onPositionNotRetained();
             return;
         }
+        if (hasRefusedFrame) {
+            subscribeTo(producerNodeId);
+        }
         stalledTicks = frames.isEmpty() && position.cut() <= subscriber.getLatestCut() ? stalledTicks + 1 : 0;
         // All subscriptions count the same ticks, so their probes of one node share a message.
         int stallTimeoutTicks = getStallTimeoutTicks();
@@ -192,6 +210,11 @@ public final class Subscription {
                 : STALLED_PROBE_TICKS;
     }
 
+    private void addQueuedBytes(long byteCount) {
+        queuedBytes += byteCount;
+        subscriber.addQueuedBytes(byteCount);
+    }
+
     private void markRetained() {
         notRetainedTicks = 0;
         nodesWithoutPosition.clear();
@@ -204,17 +227,19 @@ public final class Subscription {
 
     private void subscribeTo(int nodeId) {
         // A new subscription has a new window, so it is postponed while a whole window is still queued.
-        if (queuedBytes >= StreamMessage.WINDOW_BYTES) {
+        if (queuedBytes >= windowBytes || (hasRefusedFrame && subscriber.isFull())) {
             return;
         }
+        hasRefusedFrame = false;
         unsubscribe();
         producerNodeId = nodeId;
         subscriptionId = subscriber.register(this);
         receivedBytes = 0;
         creditedBytes = 0;
+        windowBytes = Math.min(MAX_INITIAL_WINDOW_BYTES, subscriber.computeWindowBytes());
         // The next probe follows the request on the same connection, so a slow network still makes progress.
         stalledTicks = 0;
-        send(nodeId, new StreamMessage.Subscribe(streamId, subscriptionId, position));
+        send(nodeId, new StreamMessage.Subscribe(streamId, subscriptionId, position, windowBytes));
     }
 
     private void unsubscribe() {

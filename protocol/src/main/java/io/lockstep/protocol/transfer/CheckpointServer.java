@@ -11,9 +11,11 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StateStore;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointServer {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointServer.class);
     private static final int MAX_TRANSFERS = 64;
+    private static final int MAX_RUNNING_READS = 2;
     private static final int PAGE_BYTES = 1 << 20;
     private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
@@ -47,6 +50,8 @@ public final class CheckpointServer {
     private final EventLoop loop;
     private final Function<Fetch, Optional<CheckpointReader>> openReader;
     private final Map<Long, Transfer> transfers = new HashMap<>();
+    private final Queue<Runnable> waitingReads = new ArrayDeque<>();
+    private int runningReadCount;
 
     /** Serves what {@code openReader} returns, without blocking, for the first request of a transfer. */
     public CheckpointServer(EventLoop loop, Function<Fetch, Optional<CheckpointReader>> openReader) {
@@ -82,11 +87,21 @@ public final class CheckpointServer {
                 closeReader(transfer.reader);
             });
             responder.accept(response);
+            runningReadCount--;
+            startNextRead();
         };
-        loop.runBlocking(() -> readPage(transfer.reader, fetch), finish, failure -> {
+        waitingReads.add(() -> loop.runBlocking(() -> readPage(transfer.reader, fetch), finish, failure -> {
             LOG.warn("Cannot read the checkpoint for transfer {}", fetch.transferId(), failure);
             finish.accept(new Refused());
-        });
+        }));
+        startNextRead();
+    }
+
+    private void startNextRead() {
+        if (runningReadCount < MAX_RUNNING_READS && !waitingReads.isEmpty()) {
+            runningReadCount++;
+            waitingReads.remove().run();
+        }
     }
 
     private @Nullable Transfer findOrOpenTransfer(Fetch fetch) {

@@ -214,6 +214,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public int getEntryBytes(long index) {
+        return log.getEntryBytes(index);
+    }
+
+    @Override
     public void readEntries(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         log.read(fromIndex, Math.min(toIndex, state.commitIndex()), maxBytes, callback);
     }

@@ -1,7 +1,7 @@
 package io.lockstep.replication.host;
 
 import io.lockstep.replication.raft.RaftMessage;
-import io.lockstep.runtime.Message;
+import io.lockstep.runtime.BulkMessage;
 import java.util.List;
 
 /**
@@ -9,4 +9,4 @@ import java.util.List;
  *
  * @param round the sender's {@link RoundPacer#round}
  */
-public record RaftBatch(List<RaftMessage> messages, long round) implements Message {}
+public record RaftBatch(List<RaftMessage> messages, long round) implements BulkMessage {}

@@ -8,4 +8,9 @@ public final class CorruptLogException extends IOException {
         super("checksum mismatch in log segment " + segmentId + " at offset " + offset
                 + "; restart the node to repair the log from its peers");
     }
+
+    CorruptLogException(int segmentId, int offset, Throwable cause) {
+        this(segmentId, offset);
+        initCause(cause);
+    }
 }

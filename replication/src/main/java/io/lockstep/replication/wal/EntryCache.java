@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.lockstep.replication.LogEntry;
+import io.lockstep.runtime.memory.LargeArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -20,6 +21,7 @@ final class EntryCache {
     /** Bounds the time for which one eviction from all groups occupies the event loop. */
     private static final int MAX_EVICTED_ENTRY_COUNT = 128;
 
+    private final LargeArrays largeArrays;
     private final LongConsumer sizeChangeListener;
     private @Nullable LogEntry[] entries = new LogEntry[MIN_CAPACITY];
     private int[] sizes = new int[MIN_CAPACITY];
@@ -27,8 +29,10 @@ final class EntryCache {
     private long endIndex;
 
     private long sizeBytes;
+    private int largeEntryCount;
 
-    EntryCache(LongConsumer sizeChangeListener) {
+    EntryCache(LargeArrays largeArrays, LongConsumer sizeChangeListener) {
+        this.largeArrays = largeArrays;
         this.sizeChangeListener = sizeChangeListener;
     }
 
@@ -57,6 +61,10 @@ final class EntryCache {
         sizes[slot] = entry.payload().length + ENTRY_OVERHEAD_BYTES;
         endIndex = entry.index() + 1;
         changeSize(sizes[slot]);
+        if (sizes[slot] >= LargeArrays.MIN_BYTES) {
+            largeEntryCount++;
+            largeArrays.retain(entry.payload());
+        }
     }
 
     void removeFrom(long index) {
@@ -86,7 +94,18 @@ final class EntryCache {
         }
     }
 
+    /** Evicts the entries up to {@code maxIndex} as long as a large one remains. */
+    void evictLargeEntries(long maxIndex) {
+        while (largeEntryCount > 0 && startIndex <= maxIndex) {
+            clearSlot(startIndex++);
+        }
+    }
+
     private void clearSlot(long index) {
+        if (sizes[toSlot(index)] >= LargeArrays.MIN_BYTES) {
+            largeEntryCount--;
+            largeArrays.release(requireNonNull(entries[toSlot(index)]).payload());
+        }
         entries[toSlot(index)] = null;
         changeSize(-sizes[toSlot(index)]);
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
+import io.lockstep.replication.ReplicatedGroup;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -69,14 +70,28 @@ final class EntryIndex {
         return base.index() + (found >= 0 ? found : -found - 1);
     }
 
-    /** Returns how many entries of {@code [fromIndex, toIndex]} it takes to reach {@code maxBytes}; at least one. */
+    /**
+     * Returns how many entries of {@code [fromIndex, toIndex]} it takes to reach {@code maxBytes}; at least one. Only the
+     * first may exceed it by more than {@link ReplicatedGroup#MAX_READ_EXCESS_BYTES}.
+     */
     int countEntries(long fromIndex, long toIndex, int maxBytes) {
         int count = 0;
         long byteCount = 0;
         do {
             byteCount += lengths.getInt(toOffset(fromIndex + count++));
-        } while (fromIndex + count <= toIndex && byteCount < maxBytes);
+        } while (fromIndex + count <= toIndex
+                && byteCount < maxBytes
+                && byteCount + lengths.getInt(toOffset(fromIndex + count)) - maxBytes
+                        <= ReplicatedGroup.MAX_READ_EXCESS_BYTES);
         return count;
+    }
+
+    long sumLengths(long fromIndex, int count) {
+        long byteCount = 0;
+        for (int i = 0; i < count; i++) {
+            byteCount += lengths.getInt(toOffset(fromIndex + i));
+        }
+        return byteCount;
     }
 
     long[] copyLocations(long fromIndex, int count) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,8 +25,8 @@ final class FrameWriter {
     private final int segmentBytes;
     private final Timer syncTimer;
     private final NavigableMap<Integer, Integer> segmentSizes;
-    private ByteWriter openFrame = new ByteWriter();
-    private ByteWriter spareBuffer = new ByteWriter();
+    private FrameBuffer openFrame = new FrameBuffer();
+    private FrameBuffer spareBuffer = new FrameBuffer();
     private List<Listener> listeners = new ArrayList<>();
     private long openFrameLocation;
     private Runnable idleListener = this::flush;
@@ -56,7 +55,7 @@ final class FrameWriter {
         beginFrame();
     }
 
-    ByteWriter openFrame() {
+    FrameBuffer openFrame() {
         return openFrame;
     }
 
@@ -94,7 +93,7 @@ final class FrameWriter {
             return false;
         }
         writing = true;
-        ByteWriter frame = openFrame;
+        FrameBuffer frame = openFrame;
         long location = openFrameLocation;
         List<Listener> frameListeners = listeners;
         segmentSizes.merge(segmentSizes.lastKey(), frame.size(), Integer::sum);
@@ -115,13 +114,14 @@ final class FrameWriter {
         WalFormat.beginFrame(openFrame, ++sequence);
     }
 
-    private void writeFrame(ByteWriter frame, long location, List<Listener> frameListeners) {
+    private void writeFrame(FrameBuffer frame, long location, List<Listener> frameListeners) {
         loop.runBlocking(
                 () -> tryWriteAndSync(frame, location),
                 written -> {
                     if (written) {
                         writing = false;
-                        spareBuffer = frame.size() > MAX_REUSED_BUFFER_BYTES ? new ByteWriter() : frame;
+                        frame.clear(MAX_REUSED_BUFFER_BYTES);
+                        spareBuffer = frame;
                         frameListeners.forEach(Listener::onFrameDurable);
                         idleListener.run();
                     } else {
@@ -132,7 +132,7 @@ final class FrameWriter {
                 runtime::halt);
     }
 
-    private boolean tryWriteAndSync(ByteWriter frame, long location) throws IOException {
+    private boolean tryWriteAndSync(FrameBuffer frame, long location) throws IOException {
         WalFormat.finishFrame(frame, location);
         try {
             files.writeFrame(location, frame);

@@ -5,6 +5,7 @@ import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.raft.HardState;
 import io.lockstep.replication.raft.RaftLog;
+import io.lockstep.runtime.memory.LargeArrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,7 +42,7 @@ public final class GroupLog implements RaftLog {
     GroupLog(WriteAheadLog wal, int groupId) {
         this.wal = wal;
         this.groupId = groupId;
-        this.cache = new EntryCache(wal::addCachedBytes);
+        this.cache = new EntryCache(wal.runtime().largeArrays(), wal::addCachedBytes);
     }
 
     public int groupId() {
@@ -128,12 +129,22 @@ public final class GroupLog implements RaftLog {
     public void reset(LogPosition base, Membership membership) {
         invalidateFrom(1);
         entryIndex.reset(base, membership);
-        WalFormat.writeRemoval(wal.writer().openFrame(), groupId);
+        WalFormat.writeRemoval(wal.writer().openFrame().output(), groupId);
         writeState();
     }
 
     @Override
     public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        readEntries(fromIndex, toIndex, maxBytes, false, callback);
+    }
+
+    /** Returns the stored size of the entry at {@code index}, or 0 if the log does not have it. */
+    public int getEntryBytes(long index) {
+        return index <= baseIndex() || index > lastIndex() ? 0 : (int) entryIndex.sumLengths(index, 1);
+    }
+
+    private void readEntries(
+            long fromIndex, long toIndex, int maxBytes, boolean hasMemory, Consumer<List<LogEntry>> callback) {
         long endIndex = Math.min(toIndex, lastIndex());
         if (fromIndex <= baseIndex() || fromIndex > endIndex) {
             callback.accept(List.of());
@@ -142,9 +153,24 @@ public final class GroupLog implements RaftLog {
         int count = entryIndex.countEntries(fromIndex, endIndex, maxBytes);
         if (fromIndex >= cache.firstIndex()) {
             callback.accept(cache.copyEntries(fromIndex, count));
-        } else {
-            readFromDisk(fromIndex, count, callback, () -> read(fromIndex, toIndex, maxBytes, callback));
+            return;
         }
+        long byteCount = entryIndex.sumLengths(fromIndex, count);
+        if (hasMemory || byteCount < LargeArrays.MIN_BYTES) {
+            readFromDisk(
+                    fromIndex, count, callback, () -> readEntries(fromIndex, toIndex, maxBytes, hasMemory, callback));
+            return;
+        }
+        var _ = wal.runtime()
+                .largeArrays()
+                .getPool()
+                .reserveWhenAvailable(
+                        byteCount,
+                        wal.loop(),
+                        reservation -> readEntries(fromIndex, toIndex, maxBytes, true, entries -> {
+                            callback.accept(entries);
+                            reservation.release();
+                        }));
     }
 
     @Override
@@ -167,6 +193,10 @@ public final class GroupLog implements RaftLog {
 
     void shrinkCache(long exemptBytes) {
         cache.shrink(exemptBytes, durableIndex());
+    }
+
+    void evictLargeEntries() {
+        cache.evictLargeEntries(durableIndex());
     }
 
     long findLastIndexInSegment(int segmentId) {
@@ -269,7 +299,7 @@ public final class GroupLog implements RaftLog {
 
     private void writeState() {
         GroupState state = new GroupState(hardState, basePosition(), findMembership(baseIndex()), repairedDamageId);
-        WalFormat.writeState(wal.writer().openFrame(), groupId, state);
+        WalFormat.writeState(wal.writer().openFrame().output(), groupId, state);
         durability.followOpenFrame();
     }
 

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.replication.LogEntry;
 import io.lockstep.runtime.DiskFile;
-import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.memory.LargeArrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class SegmentFiles {
     /** Zeros written ahead of the frames, so that most fsyncs need not commit a new file size. */
     private static final int MAX_PREALLOCATION_BYTES = 256 << 10;
+
+    private static final int MAX_ENTRY_HEADER_BYTES = 4 << 10;
 
     private final WalDirectory directory;
     private final Map<Integer, DiskFile> files = new ConcurrentHashMap<>();
@@ -38,10 +41,15 @@ final class SegmentFiles {
     }
 
     /** May be repeated after a failure. */
-    void writeFrame(long location, ByteWriter frame) throws IOException {
+    void writeFrame(long location, FrameBuffer frame) throws IOException {
         DiskFile file = openSegment(WalFormat.getSegmentId(location));
         long endLocation = location + frame.size();
-        file.write(WalFormat.getOffset(location), ByteBuffer.wrap(frame.array(), 0, frame.size()));
+        long position = WalFormat.getOffset(location);
+        for (ByteBuffer part : frame.listParts(0)) {
+            int length = part.remaining();
+            file.write(position, part);
+            position += length;
+        }
         if (endLocation > allocatedLocation && frame.size() < zeros.length) {
             file.write(WalFormat.getOffset(endLocation), ByteBuffer.wrap(zeros));
             allocatedLocation = endLocation + zeros.length;
@@ -55,11 +63,25 @@ final class SegmentFiles {
             if (file == null) {
                 throw new NoSuchFileException("log segment " + WalFormat.getSegmentId(locations[i]));
             }
-            byte[] bytes = new byte[lengths[i]];
-            file.read(WalFormat.getOffset(locations[i]), ByteBuffer.wrap(bytes));
-            entries.add(WalFormat.readEntry(bytes, 0, bytes.length, locations[i]));
+            entries.add(readEntry(file, locations[i], lengths[i]));
         }
         return entries;
+    }
+
+    private static LogEntry readEntry(DiskFile file, long location, int length) throws IOException {
+        int start = WalFormat.getOffset(location);
+        if (length < LargeArrays.MIN_BYTES) {
+            return WalFormat.readEntry(readBytes(file, start, length), 0, length, location);
+        }
+        ByteReader header = new ByteReader(readBytes(file, start, MAX_ENTRY_HEADER_BYTES));
+        return WalFormat.readEntry(
+                header, length, location, offset -> readBytes(file, start + offset, length - offset));
+    }
+
+    private static byte[] readBytes(DiskFile file, int position, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        file.read(position, ByteBuffer.wrap(bytes));
+        return bytes;
     }
 
     void deleteSegment(int segmentId) throws IOException {

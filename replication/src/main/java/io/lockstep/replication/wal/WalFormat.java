@@ -6,7 +6,11 @@ import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Checksums;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.memory.LargeArrays;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +52,11 @@ final class WalFormat {
         void visitRemoval(int groupId);
     }
 
+    /** Reads the rest of an entry, from {@code offset} within it. */
+    interface PayloadReader {
+        byte[] readPayload(int offset) throws IOException;
+    }
+
     private WalFormat() {}
 
     /** Returns a number that identifies a byte of the log and increases along it. */
@@ -63,22 +72,25 @@ final class WalFormat {
         return (int) location;
     }
 
-    static void beginFrame(ByteWriter output, long sequence) {
-        output.reset();
+    static void beginFrame(FrameBuffer frame, long sequence) {
+        ByteWriter output = frame.output();
         output.writeInt(MAGIC);
         output.writeLong(0);
         output.writeByte(VERSION);
         output.writeLong(sequence);
     }
 
-    static void finishFrame(ByteWriter output, long location) {
-        output.setInt(CHECKED_BYTES_OFFSET, output.size());
-        output.setInt(CHECKSUM_OFFSET, computeChecksum(output.array(), 0, output.size(), location));
+    static void finishFrame(FrameBuffer frame, long location) {
+        frame.output().setInt(CHECKED_BYTES_OFFSET, frame.size());
+        frame.output().setInt(CHECKSUM_OFFSET, computeChecksum(frame.listParts(CHECKED_BYTES_OFFSET), location));
     }
 
     /** Appends an entry record to the frame at {@code frameLocation}, and returns the entry's offset in the frame. */
-    static int writeEntry(ByteWriter output, long frameLocation, int groupId, LogEntry entry) {
+    static int writeEntry(FrameBuffer frame, long frameLocation, int groupId, LogEntry entry) {
+        ByteWriter output = frame.output();
         writeRecordHeader(output, ENTRY, groupId);
+        int frameOffset = frame.size();
+        long location = frameLocation + frameOffset;
         int offset = output.size();
         output.writeLong(0);
         output.writeVarLong(entry.term());
@@ -87,12 +99,18 @@ final class WalFormat {
         if (entry.membership() != null) {
             MEMBERSHIP_CODEC.write(output, entry.membership());
         }
-        output.writeBytes(entry.payload());
-        int length = output.size() - offset;
-        output.setInt(offset, length);
-        output.setInt(
-                offset + CHECKSUM_OFFSET, computeChecksum(output.array(), offset, length, frameLocation + offset));
-        return offset;
+        int headerLength = output.size() - offset;
+        output.setInt(offset, headerLength + entry.payload().length);
+        int checksum;
+        if (entry.payload().length < LargeArrays.MIN_BYTES) {
+            output.writeBytes(entry.payload());
+            checksum = computeChecksum(output.array(), offset, output.size() - offset, location);
+        } else {
+            frame.appendReference(entry.payload());
+            checksum = computeEntryChecksum(output.array(), offset, headerLength, entry.payload(), location);
+        }
+        output.setInt(offset + CHECKSUM_OFFSET, checksum);
+        return frameOffset;
     }
 
     static void writeState(ByteWriter output, int groupId, GroupState state) {
@@ -149,13 +167,28 @@ final class WalFormat {
 
     static LogEntry readEntry(byte[] bytes, int offset, int length, long location) throws IOException {
         ByteReader input = new ByteReader(bytes, offset, length);
-        if (input.readInt() != length || input.readInt() != computeChecksum(bytes, offset, length, location)) {
-            throw new CorruptLogException(getSegmentId(location), getOffset(location));
+        return readEntry(input, length, location, _ -> input.readBytes(input.remaining()));
+    }
+
+    /** Reads an entry of {@code length} bytes, of which {@code input} holds at least what precedes the payload. */
+    static LogEntry readEntry(ByteReader input, int length, long location, PayloadReader payloads) throws IOException {
+        int offset = input.position();
+        int storedLength = input.readInt();
+        int checksum = input.readInt();
+        try {
+            long term = input.readVarLong();
+            long index = input.readVarLong();
+            Membership membership = input.readBoolean() ? MEMBERSHIP_CODEC.read(input) : null;
+            int headerLength = input.position() - offset;
+            byte[] payload = payloads.readPayload(headerLength);
+            if (storedLength == length
+                    && checksum == computeEntryChecksum(input.array(), offset, headerLength, payload, location)) {
+                return new LogEntry(term, index, payload, membership);
+            }
+        } catch (RuntimeException e) {
+            throw new CorruptLogException(getSegmentId(location), getOffset(location), e);
         }
-        long term = input.readVarLong();
-        long index = input.readVarLong();
-        Membership membership = input.readBoolean() ? MEMBERSHIP_CODEC.read(input) : null;
-        return new LogEntry(term, index, input.readBytes(input.remaining()), membership);
+        throw new CorruptLogException(getSegmentId(location), getOffset(location));
     }
 
     private static void writeRecordHeader(ByteWriter output, byte type, int groupId) {
@@ -166,5 +199,19 @@ final class WalFormat {
     private static int computeChecksum(byte[] bytes, int offset, int length, long location) {
         return Checksums.computeCrc32c(bytes, offset + CHECKED_BYTES_OFFSET, length - CHECKED_BYTES_OFFSET)
                 ^ Long.hashCode(location);
+    }
+
+    private static int computeChecksum(List<ByteBuffer> parts, long location) {
+        CRC32C checksum = new CRC32C();
+        parts.forEach(checksum::update);
+        return (int) checksum.getValue() ^ Long.hashCode(location);
+    }
+
+    private static int computeEntryChecksum(byte[] header, int offset, int length, byte[] payload, long location) {
+        return computeChecksum(
+                List.of(
+                        ByteBuffer.wrap(header, offset + CHECKED_BYTES_OFFSET, length - CHECKED_BYTES_OFFSET),
+                        ByteBuffer.wrap(payload)),
+                location);
     }
 }

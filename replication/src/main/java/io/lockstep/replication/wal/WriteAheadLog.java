@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /** The log of all groups on one lane. Call it on that lane. */
 public final class WriteAheadLog {
-    private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+    private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
     private static final int MAX_UNWRITTEN_BYTES_FOR_CLIENTS = 16 << 20;
 
     /** Kept free for elections, checkpoints and the records that let segments be deleted. */
@@ -71,7 +71,7 @@ public final class WriteAheadLog {
         GroupLog group = groups.remove(groupId);
         if (group != null) {
             group.close();
-            WalFormat.writeRemoval(writer.openFrame(), groupId);
+            WalFormat.writeRemoval(writer.openFrame().output(), groupId);
         }
     }
 
@@ -98,11 +98,19 @@ public final class WriteAheadLog {
 
     /** Starts to make all earlier changes durable. Returns false if some must wait for a write in progress. */
     public boolean flush() {
+        shrinkCaches();
+        return writer.flush();
+    }
+
+    /** Evicts entries that are on disk, if the caches are over their limit. */
+    private void shrinkCaches() {
         if (cachedBytes > options.cacheBytes()) {
             long exemptBytes = options.cacheBytes() / 2 / groups.size();
             groups.values().forEach(group -> group.shrinkCache(exemptBytes));
         }
-        return writer.flush();
+        if (runtime.largeArrays().getPool().hasWaiters()) {
+            groups.values().forEach(GroupLog::evictLargeEntries);
+        }
     }
 
     public void tick() {
@@ -110,6 +118,7 @@ public final class WriteAheadLog {
             loop.runBlocking(
                     runtime.disk()::usableBytes, bytes -> diskAlmostFull = bytes < RESERVED_DISK_BYTES, runtime::halt);
         }
+        shrinkCaches();
         collector.collectOldestSegment(diskAlmostFull);
         sizeBytes = writer.sumSegmentBytes();
     }

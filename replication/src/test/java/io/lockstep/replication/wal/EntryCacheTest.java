@@ -3,6 +3,8 @@ package io.lockstep.replication.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.replication.LogEntry;
+import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,7 +15,8 @@ class EntryCacheTest {
     private static final int ENTRY_BYTES = 100;
 
     private long sizeBytes;
-    private final EntryCache cache = new EntryCache(byteCount -> sizeBytes += byteCount);
+    private final EntryCache cache = new EntryCache(
+            new LargeArrays(new MemoryPool("large_arrays", 1 << 20)), byteCount -> sizeBytes += byteCount);
 
     @Test
     void holdsASuffixOfTheLogThroughGrowthEvictionAndTruncation() {

@@ -2,14 +2,18 @@ package io.lockstep.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lockstep.runtime.memory.LargeArrays;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link CodecException}. */
 public final class ByteReader {
     private final byte[] array;
     private final int limit;
     private int position;
+    private @Nullable Queue<byte[]> attachments;
 
     public ByteReader(byte[] array) {
         this(array, 0, array.length);
@@ -96,6 +100,23 @@ public final class ByteReader {
 
     public byte[] readLengthPrefixed() {
         return readBytes(readVarInt());
+    }
+
+    /** Supplies the arrays that {@link ByteWriter#setAttachments} collected. */
+    public void setAttachments(Queue<byte[]> source) {
+        attachments = source;
+    }
+
+    byte[] readArray() {
+        int length = readVarInt();
+        if (length < LargeArrays.MIN_BYTES || attachments == null) {
+            return readBytes(length);
+        }
+        byte[] attachment = attachments.poll();
+        if (attachment == null || attachment.length != length) {
+            throw new CodecException("an attachment of " + length + " bytes is missing");
+        }
+        return attachment;
     }
 
     public String readString() {

@@ -2,11 +2,14 @@ package io.lockstep.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lockstep.runtime.memory.LargeArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A growable byte array. Fixed-width numbers are big-endian; variable-length numbers are LEB128. */
 public final class ByteWriter {
@@ -15,8 +18,15 @@ public final class ByteWriter {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_VARINT_BYTES = 10;
 
+    /** A reused writer keeps no more than this between uses, and one write of this size makes it grow without doubling. */
+    private static final int LARGE_BYTES = 16 << 10;
+
+    /** Room for the fields that follow a large value, which would otherwise double the array. */
+    private static final int TRAILER_BYTES = 1 << 10;
+
     private byte[] array;
     private int size;
+    private @Nullable List<byte[]> attachments;
 
     public ByteWriter() {
         this(64);
@@ -38,9 +48,19 @@ public final class ByteWriter {
     /** Returns the backing array with room for {@code byteCount} more bytes; follow with {@link #setSize}. */
     public byte[] reserve(int byteCount) {
         if (byteCount > array.length - size) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
+            grow(byteCount);
         }
         return array;
+    }
+
+    private void grow(int byteCount) {
+        int minCapacity = Math.addExact(size, byteCount < LARGE_BYTES ? byteCount : byteCount + TRAILER_BYTES);
+        array = Arrays.copyOf(array, Math.max(minCapacity, array.length * 2));
+    }
+
+    /** While {@code target} is set, {@link #writeArray} adds large arrays to it instead of copying them. */
+    public void setAttachments(@Nullable List<byte[]> target) {
+        attachments = target;
     }
 
     public void setSize(int newSize) {
@@ -57,6 +77,18 @@ public final class ByteWriter {
         if (array.length > maxCapacity) {
             array = new byte[0];
         }
+    }
+
+    /** Like {@link #reset}, for a long-lived writer that must not keep the capacity that one large value needed. */
+    public void resetAndTrim() {
+        resetAndTrim(LARGE_BYTES);
+    }
+
+    /** Returns the content, and calls {@link #resetAndTrim()}. */
+    public byte[] takeBytes() {
+        byte[] bytes = toByteArray();
+        resetAndTrim();
+        return bytes;
     }
 
     public byte[] toByteArray() {
@@ -131,6 +163,16 @@ public final class ByteWriter {
     public void writeLengthPrefixed(byte[] bytes, int offset, int length) {
         writeVarInt(length);
         writeBytes(bytes, offset, length);
+    }
+
+    /** Writes an array of a {@link Codec}'s value. */
+    void writeArray(byte[] bytes) {
+        writeVarInt(bytes.length);
+        if (bytes.length >= LargeArrays.MIN_BYTES && attachments != null) {
+            attachments.add(bytes);
+        } else {
+            writeBytes(bytes);
+        }
     }
 
     /** Writes length-prefixed UTF-8. */

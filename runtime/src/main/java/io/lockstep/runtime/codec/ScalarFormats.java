@@ -24,7 +24,7 @@ final class ScalarFormats {
                     (output, value) -> output.writeLong(Double.doubleToLongBits(value)),
                     input -> Double.longBitsToDouble(input.readLong())),
             define(String.class, ByteWriter::writeString, ByteReader::readString),
-            define(byte[].class, ByteWriter::writeLengthPrefixed, ByteReader::readLengthPrefixed),
+            define(byte[].class, ByteWriter::writeArray, ByteReader::readArray),
             define(int[].class, ScalarFormats::writeInts, ScalarFormats::readInts),
             define(long[].class, ScalarFormats::writeLongs, ScalarFormats::readLongs),
             define(

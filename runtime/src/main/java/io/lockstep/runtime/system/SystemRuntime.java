@@ -10,6 +10,7 @@ import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.system.peer.PeerNetwork;
 import io.lockstep.runtime.system.peer.PeerSettings;
@@ -48,10 +49,16 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private final PeerNetwork network;
     private final Disk disk;
     private final MeterRegistry metrics;
+    private final LargeArrays largeArrays;
     private final RandomGenerator secretRandom = new SecureRandom();
 
     public SystemRuntime(
-            PeerSettings peerSettings, int loopCount, Disk disk, MemoryPool computationMemory, MeterRegistry metrics) {
+            PeerSettings peerSettings,
+            int loopCount,
+            Disk disk,
+            MemoryPool computationMemory,
+            MemoryPool largeArrayMemory,
+            MeterRegistry metrics) {
         checkArgument(
                 loopCount >= 1 && loopCount <= LANE_COUNT,
                 "the event loop count must be between 1 and %s, not %s",
@@ -67,7 +74,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
                 .toList();
         // A burst of new peers may take half of the cores, and no more.
         this.handshakeExecutor = startPool("handshake-", Math.ceilDiv(loopCount, 2));
-        this.network = new PeerNetwork(peerSettings, loops, handshakeExecutor, metrics);
+        this.largeArrays = new LargeArrays(largeArrayMemory);
+        this.network = new PeerNetwork(peerSettings, loops, handshakeExecutor, metrics, largeArrays);
         this.disk = disk;
         this.metrics = metrics;
     }
@@ -123,6 +131,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     @Override
     public MeterRegistry metrics() {
         return metrics;
+    }
+
+    @Override
+    public LargeArrays largeArrays() {
+        return largeArrays;
     }
 
     @Override

@@ -88,7 +88,12 @@ class PeerNetworkTest {
         PeerSettings settings =
                 new PeerSettings(nodeId, "127.0.0.1:" + address.getPort(), new ClusterSecret(secret), tls);
         SystemRuntime runtime = new SystemRuntime(
-                settings, 2, new SystemDisk(directory), new MemoryPool("computations", 0), new SimpleMeterRegistry());
+                settings,
+                2,
+                new SystemDisk(directory),
+                new MemoryPool("computations", 0),
+                new MemoryPool("large_arrays", 64 << 20),
+                new SimpleMeterRegistry());
         runtime.start();
         runtime.listenForPeers(address);
         return runtime;

@@ -5,9 +5,12 @@ import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.shard.state.OverlayScan;
 import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.FragmentExecution;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class PageReader implements StateSnapshot.ValueVisitor {
     private static final int MAX_PAGE_BYTES = 4 << 20;
 
+    /** The result of a read whose first row is wide. It is repeated on {@link ShardStore#wideRowReads}. */
+    static final Message STARTS_WITH_WIDE_ROW = new Message() {};
+
     private final StateSnapshot snapshot;
     private final NavigableMap<byte[], Optional<byte[]>> images;
     private final ScanRequest request;
@@ -30,11 +36,19 @@ final class PageReader implements StateSnapshot.ValueVisitor {
     private @Nullable FragmentExecution fragment;
     private int rowCount;
     private int scannedBytes;
+    private final int maxRowBytes;
+    private int refusedRowBytes;
 
     /** The storage key of the first row that did not fit. */
     private byte @Nullable [] unreadKey;
 
-    PageReader(StateSnapshot snapshot, NavigableMap<byte[], Optional<byte[]>> images, ScanRequest request) {
+    PageReader(
+            StateSnapshot snapshot,
+            NavigableMap<byte[], Optional<byte[]>> images,
+            ScanRequest request,
+            boolean readsWideRows) {
+        this.maxRowBytes =
+                readsWideRows ? request.maxRowBytes() : Math.min(request.maxRowBytes(), LargeArrays.MIN_BYTES);
         this.snapshot = snapshot;
         this.images = images;
         this.request = request;
@@ -53,6 +67,14 @@ final class PageReader implements StateSnapshot.ValueVisitor {
                 readRow();
             } else {
                 scanRows();
+            }
+            if (scannedBytes == 0 && refusedRowBytes > 0) {
+                return refusedRowBytes <= request.maxRowBytes()
+                        ? STARTS_WITH_WIDE_ROW
+                        : new ShardMessage.ScanFailure(new SqlError(
+                                SqlState.OUT_OF_MEMORY,
+                                "row of " + refusedRowBytes + " bytes exceeds the scan's limit of "
+                                        + request.maxRowBytes() + " bytes"));
             }
             byte[] nextKey = getNextKey();
             return fragment == null
@@ -106,8 +128,17 @@ final class PageReader implements StateSnapshot.ValueVisitor {
     }
 
     @Override
+    public boolean acceptsLength(int length) {
+        if (length > maxRowBytes) {
+            refusedRowBytes = length;
+            return false;
+        }
+        return !isFull();
+    }
+
+    @Override
     public boolean visit(byte[] buffer, int length) {
-        if (isFull()) {
+        if (!acceptsLength(length)) {
             return false;
         }
         scannedBytes += 1 + length;

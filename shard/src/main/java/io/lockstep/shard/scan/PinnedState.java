@@ -69,6 +69,7 @@ final class PinnedState {
 
     private void loadUndo(int shardId, ReplicatedGroup group, long fromIndex, long toIndex) {
         if (closed) {
+            beforeImages.clear();
             return;
         }
         if (fromIndex > toIndex) {
@@ -81,9 +82,11 @@ final class PinnedState {
                 close();
                 return;
             }
+            entries.forEach(entry -> store.largeArrays().retain(entry.payload()));
             loop.runBlocking(
                     () -> addBeforeImages(shardId, entries),
                     byteCount -> {
+                        entries.forEach(entry -> store.largeArrays().release(entry.payload()));
                         if (!closed) {
                             budget.charge(this, byteCount);
                         }
@@ -93,11 +96,12 @@ final class PinnedState {
         });
     }
 
+    /** Returns their size. It stops once that exceeds the whole budget, which then closes this state. */
     private long addBeforeImages(int shardId, List<LogEntry> entries) {
         long byteCount = 0;
         for (LogEntry entry : entries) {
             RowChangeCursor change = new RowChangeCursor(entry.payload());
-            while (change.next()) {
+            while (byteCount <= budget.getMaxBytes() && change.next()) {
                 byte[] key = StorageKeys.forChange(shardId, change);
                 if (!beforeImages.containsKey(key)) {
                     beforeImages.put(key, Optional.ofNullable(change.copyBefore()));
@@ -122,18 +126,27 @@ final class PinnedState {
                 releaseIfUnused();
                 responder.accept(page);
             };
+            Consumer<Message> onFirstResult = result -> {
+                if (result.equals(PageReader.STARTS_WITH_WIDE_ROW)) {
+                    store.wideRowReads().submitLong(() -> readPage(source, request, true), onPage);
+                } else {
+                    onPage.accept(result);
+                }
+            };
             if (request.isSmall()) {
-                store.smallScanReads().submit(() -> readPage(source, request), onPage);
+                store.smallScanReads().submit(() -> readPage(source, request, false), onFirstResult);
             } else {
-                store.scanReads().submitLong(() -> readPage(source, request), onPage);
+                store.scanReads().submitLong(() -> readPage(source, request, false), onFirstResult);
             }
         }
     }
 
-    private Message readPage(StateSnapshot source, ScanRequest request) {
+    private Message readPage(StateSnapshot source, ScanRequest request, boolean readsWideRows) {
         boolean isDropped = droppedByStorageId.computeIfAbsent(
                 request.storageId(), _ -> PageReader.isTableDropped(source, request));
-        return isDropped ? new ScanRefusal(true) : new PageReader(source, beforeImages, request).readPage();
+        return isDropped
+                ? new ScanRefusal(true)
+                : new PageReader(source, beforeImages, request, readsWideRows).readPage();
     }
 
     void hold(long holderId) {

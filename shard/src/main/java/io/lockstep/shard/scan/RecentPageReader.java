@@ -33,7 +33,10 @@ final class RecentPageReader {
         this.store = store;
     }
 
-    /** Starts a read at an index that {@code state} has applied, or returns false if it needs a pinned state. */
+    /**
+     * Starts a read at an index that {@code state} has applied, or returns false if it needs a pinned state. So does the
+     * result {@link PageReader#STARTS_WITH_WIDE_ROW}.
+     */
     boolean tryScan(AppliedState state, ScanRequest request, Consumer<Message> responder) {
         if (!request.isSmall() || request.index() < state.writtenIndex() || runningReadCount == MAX_RUNNING_READS) {
             return false;
@@ -57,7 +60,7 @@ final class RecentPageReader {
         try (snapshot) {
             return PageReader.isTableDropped(snapshot, request)
                     ? new ShardMessage.ScanRefusal(true)
-                    : new PageReader(snapshot, collectImages(entries, request), request).readPage();
+                    : new PageReader(snapshot, collectImages(entries, request), request, false).readPage();
         }
     }
 

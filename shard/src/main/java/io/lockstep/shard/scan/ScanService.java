@@ -62,13 +62,23 @@ public final class ScanService {
         awaitApplied(
                 new LogPosition(request.term(), request.index()),
                 MAX_APPLY_POLL_COUNT,
-                () -> {
-                    if (pinsByIndex.containsKey(request.index())
-                            || !recentPages.tryScan(state.get(), request, responder)) {
-                        getOrLoadPin(request.index()).scan(request, responder);
-                    }
-                },
+                () -> scanApplied(request, responder),
                 () -> responder.accept(new ScanRefusal(false)));
+    }
+
+    private void scanApplied(ScanRequest request, Consumer<Message> responder) {
+        Consumer<Message> onRecentPage = page -> {
+            if (!page.equals(PageReader.STARTS_WITH_WIDE_ROW)) {
+                responder.accept(page);
+            } else if (closed || state.get().appliedPosition().index() < request.index()) {
+                responder.accept(new ScanRefusal(false));
+            } else {
+                getOrLoadPin(request.index()).scan(request, responder);
+            }
+        };
+        if (pinsByIndex.containsKey(request.index()) || !recentPages.tryScan(state.get(), request, onRecentPage)) {
+            getOrLoadPin(request.index()).scan(request, responder);
+        }
     }
 
     public void pin(PinPositions request) {

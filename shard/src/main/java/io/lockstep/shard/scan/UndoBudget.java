@@ -8,7 +8,8 @@ import java.util.Objects;
 
 /** Limits the before images that all pinned states of a node hold in memory. */
 public final class UndoBudget {
-    private static final long MIN_BYTES = 8 << 20;
+    /** Admits one row of the largest size. */
+    private static final long MIN_BYTES = 17 << 20;
 
     private final long maxBytes;
     private final Map<PinnedState, Long> bytesByPin = new LinkedHashMap<>();
@@ -16,6 +17,10 @@ public final class UndoBudget {
 
     public UndoBudget(long maxBytes) {
         this.maxBytes = Math.max(MIN_BYTES, maxBytes);
+    }
+
+    long getMaxBytes() {
+        return maxBytes;
     }
 
     /**

@@ -25,28 +25,38 @@ public final class AppliedState {
 
     record Header(int formatVersion, LogPosition appliedPosition, long catalogVersion, long forgottenThroughIndex) {}
 
+    /** A key whose value is a range of {@code array}, or which is deleted if that is null. */
+    private record Write(byte[] key, byte @Nullable [] array, int offset, int length) {}
+
     /** The changes up to {@code throughIndex} that the store lacks. Immutable. */
     record Delta(int shardId, long throughIndex, List<LogEntry> entries, List<KeyValue> metadataWrites) {
         void addTo(StateStore.Batch batch) {
-            List<KeyValue> writes = new ArrayList<>(metadataWrites);
+            List<Write> writes = new ArrayList<>();
+            for (KeyValue write : metadataWrites) {
+                writes.add(new Write(write.key(), write.value(), 0, write.value() == null ? 0 : write.value().length));
+            }
             for (LogEntry entry : entries) {
                 RowChangeCursor change = new RowChangeCursor(entry.payload());
                 while (change.nextIncludingIndexEntries()) {
-                    writes.add(new KeyValue(StorageKeys.forChange(shardId, change), change.copyAfter()));
+                    writes.add(new Write(
+                            StorageKeys.forChange(shardId, change),
+                            change.hasAfter() ? change.bytes() : null,
+                            change.afterOffset(),
+                            change.afterLength()));
                 }
             }
             // The sort is stable, so the last write of a key is its newest.
-            writes.sort(KeyValue.KEY_ORDER);
+            writes.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
             for (int index = 0; index < writes.size(); index++) {
-                KeyValue write = writes.get(index);
+                Write write = writes.get(index);
                 if (index + 1 < writes.size()
                         && Arrays.equals(write.key(), writes.get(index + 1).key())) {
                     continue;
                 }
-                if (write.value() == null) {
+                if (write.array() == null) {
                     batch.delete(write.key());
                 } else {
-                    batch.put(write.key(), write.value());
+                    batch.put(write.key(), write.array(), write.offset(), write.length());
                 }
             }
         }

@@ -3,6 +3,7 @@ package io.lockstep.shard.state;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;
@@ -30,6 +31,7 @@ public final class ShardStore implements AutoCloseable {
     private final ReadQueue statementReads;
     private final ReadQueue scanReads;
     private final ReadQueue filterReads;
+    private final ReadQueue wideRowReads;
     private final SmallReadBatcher smallScanReads;
 
     /** Opens the newest generation and loads its replicas. Blocks. */
@@ -43,6 +45,7 @@ public final class ShardStore implements AutoCloseable {
         this.statementReads = ReadQueue.createForLane(loop, lane.count(), this::haltOnFailure);
         this.scanReads = ReadQueue.createForLane(loop, lane.count(), this::haltOnFailure);
         this.filterReads = new ReadQueue(loop, 1, this::haltOnFailure);
+        this.wideRowReads = new ReadQueue(loop, 1, this::haltOnFailure);
         this.smallScanReads = new SmallReadBatcher(loop, lane.count(), this::haltOnFailure);
     }
 
@@ -96,6 +99,10 @@ public final class ShardStore implements AutoCloseable {
         return data;
     }
 
+    public LargeArrays largeArrays() {
+        return runtime.largeArrays();
+    }
+
     public ReadQueue statementReads() {
         return statementReads;
     }
@@ -108,6 +115,11 @@ public final class ShardStore implements AutoCloseable {
     /** Returns the queue for building key filters. It runs one scan, since all shards tend to need theirs at the same time. */
     public ReadQueue filterReads() {
         return filterReads;
+    }
+
+    /** Returns the queue for reads that copy rows of several megabytes. It runs one at a time. */
+    public ReadQueue wideRowReads() {
+        return wideRowReads;
     }
 
     /** Returns the queue for small pages, which must not wait behind long scans. */

@@ -2,7 +2,6 @@ package io.lockstep.shard.state;
 
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.SnapshotReader;
-import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotExport implements SnapshotReader {
     private static final int CHUNK_BYTES = 1 << 20;
 
-    private final EventLoop loop;
     private final ShardStore store;
     private final LogPosition position;
     private final byte[] endKey;
@@ -21,8 +19,8 @@ public final class SnapshotExport implements SnapshotReader {
     private @Nullable ChunkCallback deferredRead;
     private boolean closed;
 
-    public SnapshotExport(EventLoop loop, ShardStore store, StateWriter writer, AppliedState state) {
-        this.loop = loop;
+    public SnapshotExport(ShardStore store, StateWriter writer, AppliedState state) {
+
         this.store = store;
         this.position = state.appliedPosition();
         this.nextKey = StorageKeys.forShard(state.shardId());
@@ -51,10 +49,8 @@ public final class SnapshotExport implements SnapshotReader {
             deferredRead = callback;
             return;
         }
-        loop.runBlocking(
-                () -> encodeChunk(source),
-                chunk -> callback.onChunk(chunk, chunk.length < CHUNK_BYTES),
-                store::haltOnFailure);
+        store.wideRowReads()
+                .submit(() -> encodeChunk(source), chunk -> callback.onChunk(chunk, chunk.length < CHUNK_BYTES));
     }
 
     private byte[] encodeChunk(StateSnapshot source) {

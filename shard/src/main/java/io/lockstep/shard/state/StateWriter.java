@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -45,6 +46,7 @@ public final class StateWriter {
         final AppliedState state;
         final long sinceNanos;
         long byteCount;
+        final List<byte[]> largePayloads = new ArrayList<>(0);
 
         DirtyShard(AppliedState state, long sinceNanos) {
             this.state = state;
@@ -54,6 +56,7 @@ public final class StateWriter {
 
     private final EventLoop loop;
     private final ShardStore store;
+    private final LargeArrays largeArrays;
     private final long maxBacklogBytes;
     private final Listener listener;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -71,6 +74,7 @@ public final class StateWriter {
     public StateWriter(EventLoop loop, ShardStore store, long maxBacklogBytes, Listener listener) {
         this.loop = loop;
         this.store = store;
+        this.largeArrays = store.largeArrays();
         this.maxBacklogBytes = maxBacklogBytes;
         this.listener = listener;
     }
@@ -80,15 +84,19 @@ public final class StateWriter {
         return dirtyBytes + writingBytes < maxBacklogBytes;
     }
 
-    public void markDirty(AppliedState state, int entryBytes) {
+    public void markDirty(AppliedState state, byte[] payload) {
         DirtyShard shard = dirtyShards.get(state.shardId());
         if (shard == null) {
             shard = new DirtyShard(state, loop.nowNanos());
             dirtyShards.put(state.shardId(), shard);
             scheduleTurn();
         }
-        shard.byteCount += entryBytes;
-        dirtyBytes += entryBytes;
+        shard.byteCount += payload.length;
+        dirtyBytes += payload.length;
+        if (payload.length >= LargeArrays.MIN_BYTES) {
+            largeArrays.retain(payload);
+            shard.largePayloads.add(payload);
+        }
         writeIfFull();
     }
 
@@ -103,6 +111,10 @@ public final class StateWriter {
 
     /** Deletes everything of a shard, including its unwritten entries. */
     public void deleteShard(int shardId) {
+        DirtyShard shard = dirtyShards.get(shardId);
+        if (shard != null) {
+            shard.largePayloads.forEach(largeArrays::release);
+        }
         removeDirtyShard(shardId);
         submitBatch(batch -> store.addShardDeletion(batch, shardId), () -> {});
     }
@@ -183,6 +195,7 @@ public final class StateWriter {
             for (int index = 0; index < states.size(); index++) {
                 AppliedState state = states.get(index);
                 state.markWritten(deltas.get(index));
+                shards.get(index).largePayloads.forEach(largeArrays::release);
                 unflushedStates.put(state.shardId(), state);
                 listener.onWritten(state);
             }

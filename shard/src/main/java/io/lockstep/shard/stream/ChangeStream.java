@@ -49,6 +49,7 @@ public final class ChangeStream {
         }
         subscriber.byteLimit = Math.max(subscriber.byteLimit, demand.byteLimit());
         subscriber.lastDemandNanos = loop.nowNanos();
+        subscriber.blockedEntryBytes = 0;
         if (demand.cutIndex() > group.commitIndex()) {
             group.markCommitted(new LogPosition(demand.cutTerm(), demand.cutIndex()));
         }
@@ -80,6 +81,7 @@ public final class ChangeStream {
         private long sentBytes;
         private long byteLimit;
         private long lastDemandNanos;
+        private int blockedEntryBytes;
         private boolean reading;
 
         Subscriber(SubscriberId id, StreamDemand demand) {
@@ -90,11 +92,18 @@ public final class ChangeStream {
         }
 
         private boolean canSend() {
-            return !reading && sentIndex < group.commitIndex() && sentBytes < byteLimit;
+            return !reading && blockedEntryBytes == 0 && sentIndex < group.commitIndex() && sentBytes < byteLimit;
         }
 
         void sendCommitted() {
-            if (canSend()) {
+            if (!canSend()) {
+                return;
+            }
+            int entryBytes = group.getEntryBytes(sentIndex + 1);
+            if (sentBytes + entryBytes > byteLimit + ReplicatedGroup.MAX_READ_EXCESS_BYTES) {
+                blockedEntryBytes = entryBytes;
+                send(sentIndex, List.of(), false);
+            } else {
                 reading = true;
                 group.readEntries(
                         sentIndex + 1,
@@ -133,7 +142,8 @@ public final class ChangeStream {
                             throughIndex,
                             transactions,
                             group.leaderId(),
-                            truncated));
+                            truncated,
+                            blockedEntryBytes));
             sentIndex = throughIndex;
         }
     }

@@ -8,6 +8,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.layout.IndexLayout;
@@ -151,7 +152,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 reportedCheckpointCut,
                 0,
                 0,
-                failure,
+                failure == null ? null : ReplicaFailures.create(failure),
                 running == null ? 0 : running.getTables().getReadCost());
     }
 

@@ -3,13 +3,15 @@ package io.lockstep.controller.leader.dataflow;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.math.LongMath;
 import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Dataflow;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,15 +22,38 @@ final class AutomaticRebuilds {
     private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(1);
     private static final long MAX_BACKOFF_NANOS = MINUTES.toNanos(5);
 
-    /**
-     * The latest rebuild of one active dataflow.
-     *
-     * @param backoffNanos how long to wait after its failure
-     * @param isCancellable whether it is unnecessary once the dataflow's own replicas have returned
-     */
-    private record Attempt(UUID buildId, long backoffNanos, boolean isCancellable) {}
+    /** Doubles with each attempt, so that a rebuild of any duration finishes in the end. */
+    private static final long MIN_SLOW_STEP_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
-    private final Map<Long, Attempt> attemptsByDataflowId = new HashMap<>();
+    /** Why an index is rebuilt. */
+    enum Cause {
+        /** The active dataflow must be replaced. */
+        PERMANENT,
+        /** The rebuild is unnecessary once the dataflow's own replicas have returned. */
+        ABSENT_REPLICAS,
+        /**
+         * A join has exploded. A rebuild overtakes it only if it starts after the data was corrected, so it has a timeout,
+         * and is unnecessary once the dataflow has caught up.
+         */
+        SLOW_STEP
+    }
+
+    /**
+     * The latest rebuild of one index.
+     *
+     * @param dataflowId the dataflow that it replaces
+     * @param backoffNanos how long the next rebuild waits
+     */
+    private record Attempt(
+            UUID buildId, long dataflowId, Cause cause, long startNanos, long timeoutNanos, long backoffNanos) {
+        Attempt withoutBackoff() {
+            return new Attempt(buildId, dataflowId, cause, startNanos, timeoutNanos, 0);
+        }
+    }
+
+    /** By index, so that the backoff also applies when each new dataflow fails soon after its activation. */
+    private final Map<Integer, Attempt> attemptsByIndexId = new TreeMap<>();
+
     private final Draft draft;
     private final BuildCoordinator builds;
     private final ConditionTimer backoffTimer;
@@ -40,21 +65,32 @@ final class AutomaticRebuilds {
         this.backoffTimer = new ConditionTimer(draft);
     }
 
-    /** Forgets removed dataflows, and ends every backoff when a node comes up, which may have removed its cause. */
+    /** Expires old attempts, and ends every backoff when a node comes up, which may have removed its cause. */
     void updateAttempts() {
         ClusterMetadata metadata = draft.metadata().current();
-        attemptsByDataflowId.keySet().retainAll(metadata.dataflows().keySet());
+        long nowNanos = draft.loop().nowNanos();
+        attemptsByIndexId
+                .values()
+                .removeIf(attempt -> !metadata.dataflows().containsKey(attempt.dataflowId())
+                        && nowNanos - attempt.startNanos() > MAX_BACKOFF_NANOS);
+        for (Attempt attempt : attemptsByIndexId.values()) {
+            if (attempt.cause() == Cause.SLOW_STEP
+                    && nowNanos - attempt.startNanos() > attempt.timeoutNanos()
+                    && draft.ledger().find(LedgerRecord.Build.class, attempt.buildId()) != null) {
+                builds.cancel(attempt.buildId());
+            }
+        }
         long previousCount = upNodeCount;
         upNodeCount =
                 metadata.nodes().values().stream().filter(ClusterNode::isUp).count();
         if (upNodeCount > previousCount) {
-            attemptsByDataflowId.replaceAll((_, attempt) -> new Attempt(attempt.buildId(), 0, attempt.isCancellable()));
+            attemptsByIndexId.replaceAll((_, attempt) -> attempt.withoutBackoff());
         }
     }
 
     /** Starts a rebuild of {@code dataflow}, of which none is running, unless the backoff is in force. */
-    void requestRebuild(Dataflow dataflow, String reason, boolean isCancellable) {
-        Attempt previous = attemptsByDataflowId.get(dataflow.id());
+    void requestRebuild(Dataflow dataflow, String reason, Cause cause) {
+        Attempt previous = attemptsByIndexId.get(dataflow.indexId());
         long backoffNanos = previous == null ? 0 : previous.backoffNanos();
         if (!backoffTimer.hasHeld(dataflow.id(), true, backoffNanos)) {
             return;
@@ -65,20 +101,27 @@ final class AutomaticRebuilds {
                 dataflow.id(),
                 dataflow.definition().relationName(),
                 reason);
-        attemptsByDataflowId.put(
-                dataflow.id(),
+        attemptsByIndexId.put(
+                dataflow.indexId(),
                 new Attempt(
                         builds.startIndexRebuild(List.of(dataflow.indexId())),
-                        Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS),
-                        isCancellable));
+                        dataflow.id(),
+                        cause,
+                        draft.loop().nowNanos(),
+                        previous != null
+                                        && previous.cause() == Cause.SLOW_STEP
+                                        && previous.dataflowId() == dataflow.id()
+                                ? LongMath.saturatedMultiply(previous.timeoutNanos(), 2)
+                                : MIN_SLOW_STEP_TIMEOUT_NANOS,
+                        Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS)));
     }
 
-    /** Cancels a rebuild that only the absence of the replicas of {@code dataflow} had caused. */
+    /** Cancels a rebuild that is unnecessary now that the replicas of {@code dataflow} have caught up. */
     void onReplicasAvailable(Dataflow dataflow) {
-        Attempt attempt = attemptsByDataflowId.get(dataflow.id());
-        if (attempt != null && attempt.isCancellable()) {
-            LOG.info("Cancelling the rebuild of dataflow {}: its replicas have returned", dataflow.id());
-            attemptsByDataflowId.remove(dataflow.id());
+        Attempt attempt = attemptsByIndexId.get(dataflow.indexId());
+        if (attempt != null && attempt.dataflowId() == dataflow.id() && attempt.cause() != Cause.PERMANENT) {
+            LOG.info("Cancelling the rebuild of dataflow {}: its replicas have caught up", dataflow.id());
+            attemptsByIndexId.remove(dataflow.indexId());
             builds.cancel(attempt.buildId());
         }
     }

@@ -4,8 +4,10 @@ import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ViewBacklog;
+import io.lockstep.sql.SqlError;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -18,6 +20,9 @@ public final class BacklogMonitor {
 
     /** A dataflow that makes no progress for this long has failed rather than fallen behind. */
     private static final long MAX_REPORTED_STALL_MILLIS = 5000;
+
+    /** The backlog is sent with every cut, so further failures get a short message. */
+    private static final int MAX_DESCRIBED_FAILURE_COUNT = 16;
 
     private final FlatJoinCache flatJoins = new FlatJoinCache();
     private final Draft draft;
@@ -69,6 +74,22 @@ public final class BacklogMonitor {
         }
         lastAdvances = advances;
         commonLagMillis = advances.isEmpty() ? 0 : minLagMillis;
-        backlog = new ViewBacklog(cuts.latestCut().number(), draft.loop().wallClockMicros(), entries);
+        backlog =
+                new ViewBacklog(cuts.latestCut().number(), draft.loop().wallClockMicros(), entries, collectFailures());
+    }
+
+    private Map<Long, SqlError> collectFailures() {
+        Map<Long, SqlError> failures = new LinkedHashMap<>();
+        for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
+            SqlError failure = DataflowHealth.findFailure(health.assessAll(dataflow));
+            if (failure != null) {
+                failures.put(
+                        dataflow.id(),
+                        failures.size() < MAX_DESCRIBED_FAILURE_COUNT
+                                ? failure
+                                : new SqlError(failure.sqlState(), "see lockstep.view_builds"));
+            }
+        }
+        return failures;
     }
 }

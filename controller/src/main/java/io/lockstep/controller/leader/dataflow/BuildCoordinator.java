@@ -12,6 +12,7 @@ import io.lockstep.controller.state.LedgerRecord.Build;
 import io.lockstep.controller.state.LedgerRecord.Outcome;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -108,8 +109,13 @@ public final class BuildCoordinator {
     }
 
     /** Replaces a hidden dataflow that cannot continue by one that starts at the latest cut. */
-    void restartDataflow(Build build, long dataflowId, String reason) {
+    void restartDataflow(Build build, long dataflowId, SqlError failure) {
+        String reason = failure.message();
         LOG.warn("Build of dataflow {} failed after {} restarts: {}", dataflowId, build.restartCount(), reason);
+        if (ReplicaFailures.isLimitExceeded(failure)) {
+            abort(build.key(), new SqlError(failure.sqlState(), "the build failed: " + reason));
+            return;
+        }
         if (build.restartCount() >= MAX_RESTARTS) {
             abort(
                     build.key(),

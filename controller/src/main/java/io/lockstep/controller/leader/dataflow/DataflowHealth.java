@@ -2,11 +2,13 @@ package io.lockstep.controller.leader.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.NodeTracker;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.sql.SqlError;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +33,7 @@ public final class DataflowHealth {
     }
 
     /** The replicas of one partition. A live one that has not reported yet is counted only in {@code liveCount}. */
-    record Partition(int downCount, int liveCount, int initializedCount, int caughtUpCount, List<String> failures) {
+    record Partition(int downCount, int liveCount, int initializedCount, int caughtUpCount, List<SqlError> failures) {
         boolean isCaughtUp() {
             return caughtUpCount > 0 && caughtUpCount + failures.size() == liveCount;
         }
@@ -72,6 +74,15 @@ public final class DataflowHealth {
         return positions.isEmpty() ? null : positions.get((positions.size() - 1) / 2);
     }
 
+    /** Returns the failure of a partition whose live replicas have all failed, or null if there is none. */
+    static @Nullable SqlError findFailure(List<Partition> partitions) {
+        return partitions.stream()
+                .filter(Partition::hasFailed)
+                .map(partition -> partition.failures().getFirst())
+                .findFirst()
+                .orElse(null);
+    }
+
     List<Partition> assessViews(Dataflow dataflow, int maxLagCuts) {
         return assessRole(dataflow, Role.VIEW, maxLagCuts);
     }
@@ -89,12 +100,19 @@ public final class DataflowHealth {
         int liveCount = 0;
         int initializedCount = 0;
         int caughtUpCount = 0;
-        List<String> failures = new ArrayList<>();
+        List<SqlError> failures = new ArrayList<>();
         for (int nodeId : Iterables.filter(nodeIds, nodes::isLive)) {
             liveCount++;
             ReplicaProgress progress = nodes.findProgress(nodeId, dataflowId, role, partition);
             if (progress != null && progress.failure() != null) {
-                failures.add("%s partition %d on node %d: %s".formatted(role, partition, nodeId, progress.failure()));
+                failures.add(new SqlError(
+                        progress.failure().sqlState(),
+                        "%s partition %d on node %d: %s"
+                                .formatted(
+                                        Ascii.toLowerCase(role.name()),
+                                        partition,
+                                        nodeId,
+                                        progress.failure().message())));
             } else if (progress != null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
                 initializedCount++;
                 long lagCuts = requireNonNull(nodes.findStatus(nodeId)).cutNumber() - progress.appliedCut();

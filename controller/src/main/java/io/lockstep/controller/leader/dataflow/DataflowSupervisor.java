@@ -12,8 +12,9 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.ReplicaFailures;
+import io.lockstep.sql.SqlError;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Restarts failed builds, rebuilds dataflows that are lost or have outdated partition counts, and drops retired ones. */
 public final class DataflowSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(DataflowSupervisor.class);
-    private static final String NO_USABLE_REPLICA = "a partition has no usable replica";
+    private static final SqlError NO_USABLE_REPLICA = ReplicaFailures.create("a partition has no usable replica");
     private static final long RETIRED_RETENTION_NANOS = SECONDS.toNanos(10);
 
     /** Doubles with each restart of a build. */
@@ -86,13 +87,13 @@ public final class DataflowSupervisor {
                 .findFirst()
                 .orElse(null);
         List<Partition> partitions = health.assessAll(dataflow);
-        String failure = partitions.stream().anyMatch(partition -> partition.liveCount() == 0)
+        SqlError failure = partitions.stream().anyMatch(partition -> partition.liveCount() == 0)
                 ? NO_USABLE_REPLICA
                 : findReportedFailure(dataflow, partitions, build == null ? 0 : build.restartCount());
         if (failure != null && build != null) {
             builds.restartDataflow(build, dataflow.id(), failure);
         } else if (failure != null) {
-            LOG.warn("Closing change feed {}: {}", dataflow.id(), failure);
+            LOG.warn("Closing change feed {}: {}", dataflow.id(), failure.message());
             metadata.removeDataflow(dataflow.id());
         }
     }
@@ -100,7 +101,7 @@ public final class DataflowSupervisor {
     private void superviseActive(Dataflow dataflow, boolean canRebuild) {
         List<Partition> partitions = health.assessAll(dataflow);
         // A failed replica can copy a sibling that is down, if that returns in time.
-        String failure = findReportedFailure(
+        SqlError failure = findReportedFailure(
                 dataflow,
                 partitions.stream()
                         .filter(partition -> partition.downCount() == 0)
@@ -117,12 +118,17 @@ public final class DataflowSupervisor {
             return;
         }
         if (failure != null) {
-            rebuilds.requestRebuild(dataflow, failure, /* isCancellable= */ false);
+            rebuilds.requestRebuild(
+                    dataflow,
+                    failure.message(),
+                    ReplicaFailures.isSlowStep(failure)
+                            ? AutomaticRebuilds.Cause.SLOW_STEP
+                            : AutomaticRebuilds.Cause.PERMANENT);
         } else if (isLost) {
-            rebuilds.requestRebuild(dataflow, NO_USABLE_REPLICA, /* isCancellable= */ true);
+            rebuilds.requestRebuild(dataflow, NO_USABLE_REPLICA.message(), AutomaticRebuilds.Cause.ABSENT_REPLICAS);
         } else if (draft.ledger().list(LedgerRecord.Build.class).isEmpty()) {
             // Repartitioning is not urgent, so it needs memory for only one extra dataflow at a time.
-            rebuilds.requestRebuild(dataflow, "the partition counts changed", /* isCancellable= */ false);
+            rebuilds.requestRebuild(dataflow, "the partition counts changed", AutomaticRebuilds.Cause.PERMANENT);
         }
     }
 
@@ -137,12 +143,11 @@ public final class DataflowSupervisor {
                 || definition.viewPartitions() != settings.viewPartitions();
     }
 
-    /** Returns the failure of a partition whose live replicas have all failed, or null if there is none. */
-    private @Nullable String findReportedFailure(Dataflow dataflow, List<Partition> partitions, int restartCount) {
-        Optional<Partition> failed =
-                partitions.stream().filter(Partition::hasFailed).findFirst();
-        return failedTimer.hasHeld(dataflow.id(), failed.isPresent(), FAILURE_TIMEOUT_NANOS << restartCount)
-                ? failed.orElseThrow().failures().getFirst()
+    /** Returns the result of {@link DataflowHealth#findFailure} once it has lasted for the timeout. */
+    private @Nullable SqlError findReportedFailure(Dataflow dataflow, List<Partition> partitions, int restartCount) {
+        SqlError failure = DataflowHealth.findFailure(partitions);
+        return failedTimer.hasHeld(dataflow.id(), failure != null, FAILURE_TIMEOUT_NANOS << restartCount)
+                ? failure
                 : null;
     }
 

@@ -2,6 +2,7 @@ package io.lockstep.controller.leader.dataflow;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.leader.NodeTracker;
 import io.lockstep.controller.state.CutChain;
@@ -9,6 +10,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import java.util.ArrayDeque;
@@ -45,8 +47,10 @@ public final class RetentionPolicy {
             number = sampledCutNumbers.removeFirst();
         }
         for (Dataflow dataflow : metadata.dataflows().values()) {
-            for (Role role : DataflowHealth.ROLES) {
-                number = Math.min(number, findOldestCheckpoint(dataflow, role));
+            long projectorCut = findOldestCheckpoint(dataflow, Role.PROJECTOR);
+            // Without any projector the view replicas cannot advance, however long the rebuilds fail.
+            if (projectorCut != Long.MAX_VALUE) {
+                number = Longs.min(number, projectorCut, findOldestCheckpoint(dataflow, Role.VIEW));
             }
         }
         Cut cut = number > metadata.retainedCut().number() ? committedCuts.findCut(number) : null;
@@ -65,7 +69,9 @@ public final class RetentionPolicy {
                 ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), role, partition);
                 if (node != null
                         && node.liveness() != ClusterNode.Liveness.DEAD
-                        && (progress == null || progress.failure() == null)) {
+                        && (progress == null
+                                || progress.failure() == null
+                                || ReplicaFailures.isSlowStep(progress.failure()))) {
                     oldest = Math.min(oldest, progress == null ? ReplicaProgress.NO_CUT : progress.checkpointCut());
                 }
             }

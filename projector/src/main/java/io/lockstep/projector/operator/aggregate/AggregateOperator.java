@@ -11,6 +11,7 @@ import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ public final class AggregateOperator extends BufferingOperator {
         this.context = context;
         this.input = input;
         keyColumns = IntStream.range(0, keyTypes.size()).toArray();
-        GroupLayout layout = new GroupLayout(state);
+        GroupLayout layout = new GroupLayout(context, state);
         accumulators = calls.stream().map(layout::createAccumulator).toArray(Accumulator[]::new);
         groups = state.createTable(layout::createGroup);
         changedGroups = new ChangedGroups(state, groups, keyColumns);
@@ -97,6 +98,7 @@ public final class AggregateOperator extends BufferingOperator {
         groups.prefetch(batchKeys);
         for (int i = 0; i < batchKeys.size(); i++) {
             accumulate(batchKeys.get(i), batchRows[i], batchWeights[i]);
+            batchRows[i] = null;
         }
         batchKeys.clear();
         return result;
@@ -152,8 +154,14 @@ public final class AggregateOperator extends BufferingOperator {
                         requireNonNull(keyVariants.get(group.keyBytes()).findFirst())
                                 .element());
         Object[] output = Arrays.copyOf(keys, keyColumns.length + accumulators.length);
+        long textBytes = 0;
         for (int i = 0; i < accumulators.length; i++) {
-            output[keyColumns.length + i] = accumulators[i].getResult(group);
+            Object result = accumulators[i].getResult(group);
+            output[keyColumns.length + i] = result;
+            if (!(result instanceof Number)) {
+                textBytes += Values.estimateValueBytes(result);
+                context.countValue("the aggregates of a group", textBytes);
+            }
         }
         return output;
     }

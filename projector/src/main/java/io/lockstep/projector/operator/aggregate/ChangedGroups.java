@@ -7,6 +7,7 @@ import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayDeque;
@@ -15,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** The groups that changed in the current step, with their previous output rows. A long queue continues in the store. */
 final class ChangedGroups {
     private static final int MAX_PINNED_COUNT = 16384;
+    /** Replicas must emit groups in the same order, so this does not depend on a node's memory. */
+    private static final long MAX_PINNED_BYTES = 4 << 20;
+
     private static final byte[] OVERFLOW_KEY = {};
 
     /** If the group had no output, {@code previousRow} is any row that starts with the group's keys. */
     record ChangedGroup(Group group, Object[] previousRow, boolean hadOutput) {}
 
+    private final StageState state;
     private final StateTable<Group> groups;
     private final int[] keyColumns;
     private final ArrayDeque<ChangedGroup> pinned = new ArrayDeque<>();
@@ -28,8 +33,10 @@ final class ChangedGroups {
     private final MultisetTable overflow;
 
     private long overflowCount;
+    private long pinnedBytes;
 
     ChangedGroups(StageState state, StateTable<Group> groups, int[] keyColumns) {
+        this.state = state;
         this.groups = groups;
         this.keyColumns = keyColumns;
         overflow = new MultisetTable(state);
@@ -37,9 +44,13 @@ final class ChangedGroups {
 
     void add(ChangedGroup changed) {
         if (pinned.size() < MAX_PINNED_COUNT) {
-            changed.group().pin();
-            pinned.add(changed);
-            return;
+            pinnedBytes += Values.estimateRowBytes(changed.previousRow());
+            if (pinnedBytes <= MAX_PINNED_BYTES) {
+                changed.group().pin();
+                pinned.add(changed);
+                return;
+            }
+            state.checkLongValuesSupported();
         }
         ByteWriter element = new ByteWriter();
         element.writeBoolean(changed.hadOutput());
@@ -55,6 +66,7 @@ final class ChangedGroups {
             changed.group().unpin();
             return changed;
         }
+        pinnedBytes = 0;
         if (overflowCount == 0) {
             return null;
         }

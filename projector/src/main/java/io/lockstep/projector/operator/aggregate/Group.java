@@ -5,6 +5,7 @@ import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
+import java.math.BigDecimal;
 
 /** The stored state of one group: slots that the accumulators reserved in a {@link GroupLayout}. */
 final class Group extends StateEntry {
@@ -50,6 +51,10 @@ final class Group extends StateEntry {
 
     @Override
     protected int estimateBytes() {
-        return 40 + counters.length * Long.BYTES + values.length * 64;
+        int byteCount = 40 + counters.length * Long.BYTES + values.length * 64;
+        for (Object value : values) {
+            byteCount += value instanceof BigDecimal sum ? sum.precision() / 2 : 0;
+        }
+        return byteCount;
     }
 }

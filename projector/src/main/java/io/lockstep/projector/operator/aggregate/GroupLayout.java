@@ -1,5 +1,6 @@
 package io.lockstep.projector.operator.aggregate;
 
+import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StateTable;
@@ -7,11 +8,13 @@ import io.lockstep.sql.plan.AggregateCall;
 
 /** Creates the accumulators of one operator, and assigns them the slots of a {@link Group}. */
 final class GroupLayout {
+    private final StepContext context;
     private final StageState state;
     private int counterCount;
     private int valueCount;
 
-    GroupLayout(StageState state) {
+    GroupLayout(StepContext context, StageState state) {
+        this.context = context;
         this.state = state;
     }
 
@@ -32,11 +35,13 @@ final class GroupLayout {
             case COUNT -> new CountAccumulator(this);
             case SUM -> createSum(call);
             case AVG -> new AverageAccumulator(createSum(call), new CountAccumulator(this));
-            case MIN, BOOL_AND -> new ExtremumAccumulator(new MultisetTable(state), false);
-            case MAX, BOOL_OR -> new ExtremumAccumulator(new MultisetTable(state), true);
+            case MIN, BOOL_AND -> new ExtremumAccumulator(context, new MultisetTable(state), false);
+            case MAX, BOOL_OR -> new ExtremumAccumulator(context, new MultisetTable(state), true);
             default -> throw new IllegalArgumentException("aggregate " + call.function() + " has no retraction");
         };
-        return call.isDistinct() ? new DistinctAccumulator(new MultisetTable(state), accumulator) : accumulator;
+        return call.isDistinct()
+                ? new DistinctAccumulator(context, new MultisetTable(state), accumulator)
+                : accumulator;
     }
 
     private Accumulator createSum(AggregateCall call) {

@@ -99,7 +99,7 @@ public final class LookupDistributor extends Operator {
     private void holdChange(EncodedChange change) {
         ByteKey key = new ByteKey(change.key().toByteArray());
         Optional<byte[]> value =
-                change.weight() > 0 ? Optional.of(change.value().toByteArray()) : Optional.empty();
+                change.weight() > 0 ? Optional.of(change.value().takeBytes()) : Optional.empty();
         if (heldValues.containsKey(key)) {
             heldBytes -= estimateBytes(key, heldValues.get(key));
         }
@@ -120,33 +120,36 @@ public final class LookupDistributor extends Operator {
         }
         key.setValue(lookupIndex, value);
         key.markDirty();
-        encodeOutput(key, lookupIndex, value);
+        encodeOutput(change.getKey().bytes(), lookupIndex, value);
         for (int i = 0; i < key.partitionCount(); i++) {
             sendOutput(key.getPartition(i));
         }
+        output.trim();
     }
 
     private void addReferences(Object[] row, long weight) {
         if (Arrays.asList(row).contains(null)) {
             return;
         }
-        ReferencedKey key = keys.get(KeyCodec.encodeColumns(row, keyColumns));
+        byte[] keyBytes = KeyCodec.encodeColumns(row, keyColumns);
+        ReferencedKey key = keys.get(keyBytes);
         int partition = ((Long) row[keyColumns.length]).intValue();
         int transition = key.addReferences(partition, weight);
         key.markDirty();
         for (int lookup = 0; transition != 0 && lookup < channels.length; lookup++) {
             byte[] value = key.getValue(lookup);
             if (value != null) {
-                encodeOutput(key, lookup, transition > 0 ? value : null);
+                encodeOutput(keyBytes, lookup, transition > 0 ? value : null);
                 sendOutput(partition);
+                output.trim();
             }
         }
     }
 
     /** Encodes a replacement or, if {@code value} is null, a deletion. */
-    private void encodeOutput(ReferencedKey key, int lookup, byte @Nullable [] value) {
+    private void encodeOutput(byte[] key, int lookup, byte @Nullable [] value) {
         output.reset(EncodedChange.ALL_PARTITIONS, channels[lookup], value == null ? -1 : 1);
-        output.key().writeBytes(key.keyBytes());
+        output.key().writeBytes(key);
         if (value != null) {
             output.value().writeBytes(value);
         }

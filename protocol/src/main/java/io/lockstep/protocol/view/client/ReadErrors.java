@@ -1,5 +1,6 @@
 package io.lockstep.protocol.view.client;
 
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -24,5 +25,15 @@ final class ReadErrors {
             case OVERLOADED ->
                 new SqlError(SqlState.INSUFFICIENT_RESOURCES, "too many reads are waiting for " + subject);
         };
+    }
+
+    /** Explains {@code error} by the {@code failure} of the view's dataflow. Only an exceeded limit changes its SQLSTATE. */
+    static SqlError addCause(SqlError error, String viewName, SqlError failure) {
+        return ReplicaFailures.isLimitExceeded(failure)
+                ? new SqlError(
+                                failure.sqlState(),
+                                "view \"" + viewName + "\" cannot be maintained: " + failure.message())
+                        .withHint("Correct the data or add resources. The view is then rebuilt automatically.")
+                : error.withDetail("The view is being rebuilt: " + failure.message() + ".");
     }
 }

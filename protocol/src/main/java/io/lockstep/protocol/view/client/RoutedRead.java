@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ViewMessage;
@@ -90,7 +91,8 @@ final class RoutedRead implements Cancellable {
         if (dataflow == null || roundReasons.containsValue(Reason.RETIRED)) {
             cancel();
             callback.onDataflowRetired();
-        } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)) {
+        } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
+                || (hasBehindReplica && hasExceededLimit())) {
             fail(createError(hasBehindReplica ? Reason.BEHIND : Reason.UNAVAILABLE, dataflow));
         } else if (!trySend(dataflow)) {
             finishRound(dataflow);
@@ -184,6 +186,19 @@ final class RoutedRead implements Cancellable {
     private SqlError createError(Reason reason, Dataflow dataflow) {
         String subject = "partition " + query.request().partition() + " of view \""
                 + dataflow.definition().relationName() + "\"";
-        return ReadErrors.create(reason, subject, query.request().cut());
+        SqlError error = ReadErrors.create(reason, subject, query.request().cut());
+        SqlError failure = findFailure();
+        return failure == null
+                ? error
+                : ReadErrors.addCause(error, dataflow.definition().relationName(), failure);
+    }
+
+    private boolean hasExceededLimit() {
+        SqlError failure = findFailure();
+        return failure != null && ReplicaFailures.isLimitExceeded(failure);
+    }
+
+    private @Nullable SqlError findFailure() {
+        return router.cluster.viewBacklog().failures().get(query.dataflowId());
     }
 }

@@ -93,11 +93,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
         timeout.cancel();
         network.setPeerAddress(transcript.dialerId(), transcript.dialerAddress());
         channel.pipeline().replace(this, null, new PeerReceiver(network, transcript.dialerId()));
-        channel.pipeline()
-                .replace(
-                        LengthFieldBasedFrameDecoder.class,
-                        null,
-                        PeerProtocol.createFrameDecoder(PeerProtocol.MAX_FRAME_BYTES));
+        channel.pipeline().remove(LengthFieldBasedFrameDecoder.class);
         byte[] proof = transcript.signAsAcceptor(settings.secret());
         Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), proof, proof.length));
     }

@@ -3,17 +3,23 @@ package io.lockstep.runtime.system.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.BulkMessage;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Batches the messages of one event loop to one lane of one peer, and connects on demand. */
@@ -21,6 +27,9 @@ final class PeerLink {
     private static final int FLUSH_THRESHOLD_BYTES = 256 << 10;
     private static final int MAX_BYTES_WHILE_CONNECTING = 4 << 20;
     private static final WriteBufferWaterMark CONGESTION_LIMITS = new WriteBufferWaterMark(24 << 20, 32 << 20);
+    /** Small messages, such as heartbeats, are still accepted behind one of the largest size. */
+    private static final long MAX_BACKLOG_BYTES = Endpoint.MAX_MESSAGE_BYTES;
+
     private static final long RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final int CONNECT_TIMEOUT_MILLIS = 1500;
     /** Without it, TCP's retransmission backoff would keep a link silent long after a partition heals. */
@@ -31,6 +40,8 @@ final class PeerLink {
     private final int peerId;
     private final int lane;
     private final FrameBuffers buffers;
+    private final SendBacklog backlog;
+    private final List<byte[]> attachments = new ArrayList<>();
     private @Nullable ByteWriter pending;
     private @Nullable Channel channel;
     private boolean isConnecting;
@@ -41,37 +52,79 @@ final class PeerLink {
         this.loop = loop;
         this.peerId = peerId;
         this.lane = lane;
+        this.backlog = new SendBacklog(loop, network.largeArrays());
     }
 
     void send(Address sender, Address destination, Message message) {
-        if (channel == null ? pending != null && pending.size() > MAX_BYTES_WHILE_CONNECTING : !channel.isWritable()) {
+        if (isCongested()) {
             network.metrics().droppedMessages().increment();
             return;
         }
         if (pending == null) {
             pending = buffers.acquireBuffer();
+            pending.setAttachments(attachments);
             loop.scheduleSocketFlush(this::flush);
         }
+        int messageOffset = pending.size();
+        attachments.clear();
         PeerProtocol.writeMessage(pending, sender, destination, message);
-        if (pending.size() >= FLUSH_THRESHOLD_BYTES) {
+        if (!attachments.isEmpty()) {
+            moveToBacklog(pending, messageOffset, message instanceof BulkMessage);
+        } else if (pending.size() >= FLUSH_THRESHOLD_BYTES) {
             flush();
         }
     }
 
+    private boolean isCongested() {
+        return channel == null
+                ? backlog.getSizeBytes() + (pending == null ? 0 : pending.size()) > MAX_BYTES_WHILE_CONNECTING
+                : !channel.isWritable() || backlog.getSizeBytes() > MAX_BACKLOG_BYTES;
+    }
+
+    /** Queues the last of {@code messages} with its attachments, after a frame of the earlier ones. */
+    private void moveToBacklog(ByteWriter messages, int lastOffset, boolean isDroppable) {
+        if (backlog.getSizeBytes() > CONGESTION_LIMITS.high()) {
+            network.metrics().droppedMessages().increment();
+            messages.setSize(lastOffset);
+        } else {
+            backlog.addFrame(createFrame(messages.array(), lastOffset));
+            for (byte[] attachment : attachments) {
+                network.metrics().sentBytes().increment(attachment.length);
+                backlog.addAttachment(attachment, isDroppable);
+            }
+            byte[] lastMessage = Arrays.copyOfRange(messages.array(), lastOffset, messages.size());
+            backlog.addFrame(createFrame(lastMessage, lastMessage.length));
+            clearPending();
+        }
+        attachments.clear();
+    }
+
     private void flush() {
-        if (pending == null || isConnecting) {
+        if (isConnecting || (pending == null && backlog.getSizeBytes() == 0)) {
             return;
         }
-        if (channel == null) {
+        Channel connected = channel;
+        if (connected == null) {
             isConnecting = true;
             loop.runBlocking(() -> network.resolvePeer(peerId), this::connect, _ -> onDisconnected());
             return;
         }
+        if (pending != null) {
+            ByteBuf frame = createFrame(pending.array(), pending.size());
+            clearPending();
+            if (backlog.getSizeBytes() == 0) {
+                Sockets.send(connected, frame);
+                return;
+            }
+            backlog.addFrame(frame);
+        }
+        backlog.drainTo(connected);
+    }
+
+    private ByteBuf createFrame(byte[] content, int length) {
         network.metrics().sentFrames().increment();
-        network.metrics().sentBytes().increment(pending.size());
-        ByteBuf frame = PeerProtocol.createFrame(channel.alloc(), pending.array(), pending.size());
-        clearPending();
-        Sockets.send(channel, frame);
+        network.metrics().sentBytes().increment(length);
+        return PeerProtocol.createFrame(channel == null ? ByteBufAllocator.DEFAULT : channel.alloc(), content, length);
     }
 
     private void connect(InetSocketAddress address) {
@@ -98,6 +151,7 @@ final class PeerLink {
         channel = null;
         isConnecting = true;
         clearPending();
+        backlog.clear();
         loop.schedule(RECONNECT_DELAY_NANOS, () -> {
             isConnecting = false;
             flush();

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.lockstep.runtime.AbstractNetwork;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.micrometer.core.instrument.Counter;
@@ -42,6 +43,7 @@ public final class PeerNetwork extends AbstractNetwork {
     private final List<SystemEventLoop> loops;
     private final Executor handshakeExecutor;
     private final Metrics metrics;
+    private final LargeArrays largeArrays;
     private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
     /** By loop index. */
     private final List<LoopLinks> links = new ArrayList<>();
@@ -50,8 +52,13 @@ public final class PeerNetwork extends AbstractNetwork {
     private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
 
     public PeerNetwork(
-            PeerSettings settings, List<SystemEventLoop> loops, Executor handshakeExecutor, MeterRegistry registry) {
+            PeerSettings settings,
+            List<SystemEventLoop> loops,
+            Executor handshakeExecutor,
+            MeterRegistry registry,
+            LargeArrays largeArrays) {
         super(settings.nodeId());
+        this.largeArrays = largeArrays;
         this.settings = settings;
         this.loops = loops;
         this.handshakeExecutor = handshakeExecutor;
@@ -73,6 +80,10 @@ public final class PeerNetwork extends AbstractNetwork {
             settings.secret().tlsContexts();
         }
         return Sockets.listen(loops.getFirst(), address, channel -> PeerAcceptor.accept(this, channel));
+    }
+
+    LargeArrays largeArrays() {
+        return largeArrays;
     }
 
     Metrics metrics() {

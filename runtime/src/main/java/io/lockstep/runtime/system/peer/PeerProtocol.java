@@ -9,6 +9,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.security.SecureRandom;
@@ -24,11 +25,15 @@ import java.security.SecureRandom;
  * acceptor: its proof
  * dialer:   frames of (destination lane and endpoint, source lane and endpoint, message)*
  * </pre>
+ *
+ * <p>A message with large arrays has a frame of its own. The arrays precede it as attachments, so that neither side
+ * copies them whole: the negated length (int), whether the message may be dropped (byte), content.
  */
 final class PeerProtocol {
     static final int MAGIC = 0x4C4B5350;
     static final short VERSION = 4;
     static final int PREAMBLE_BYTES = 8;
+    static final int ATTACHMENT_HEADER_BYTES = Integer.BYTES + 1;
     static final int NONCE_BYTES = 16;
     static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
     static final int MAX_FRAME_BYTES = 2 * Endpoint.MAX_MESSAGE_BYTES;
@@ -75,6 +80,10 @@ final class PeerProtocol {
 
     static ByteBuf createFrame(ByteBufAllocator allocator, byte[] content, int length) {
         return allocator.ioBuffer(Integer.BYTES + length).writeInt(length).writeBytes(content, 0, length);
+    }
+
+    static ByteBuf createAttachmentHeader(int length, boolean isDroppable) {
+        return Unpooled.buffer(ATTACHMENT_HEADER_BYTES).writeInt(-length).writeBoolean(isDroppable);
     }
 
     static ChannelHandler createFrameDecoder(int maxFrameBytes) {

@@ -1,16 +1,36 @@
 package io.lockstep.runtime.system.peer;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.system.transport.Sockets;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayDeque;
+import java.util.List;
 
-/** Decodes the frames of an authenticated peer and delivers their messages. */
-final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
+/** Decodes the frames and attachments of an authenticated peer and delivers their messages. */
+final class PeerReceiver extends ByteToMessageDecoder {
+    private static final int MIN_DROPPED_BYTES = 2 << 20;
+
+    /** A peer that pauses within a message must not keep the node's memory for large arrays. */
+    private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
     private final PeerNetwork network;
     private final int peerId;
+
+    /** Those of the next frame. The last one lacks {@link #missingByteCount} bytes. */
+    private final ArrayDeque<byte[]> attachments = new ArrayDeque<>();
+
+    private int missingByteCount;
+    private long attachmentReadCount;
+    private boolean isDroppingMessage;
+    private boolean isStallCheckScheduled;
 
     PeerReceiver(PeerNetwork network, int peerId) {
         this.network = network;
@@ -18,13 +38,97 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        ByteReader input = new ByteReader(ByteBufUtil.getBytes(frame));
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        if (!context.channel().isOpen()) {
+            input.skipBytes(input.readableBytes());
+        } else if (missingByteCount > 0) {
+            continueAttachment(input);
+        } else if (input.readableBytes() >= Integer.BYTES) {
+            int length = input.getInt(input.readerIndex());
+            checkArgument(Math.abs((long) length) <= PeerProtocol.MAX_FRAME_BYTES, "a frame has the length %s", length);
+            if (length < 0 && input.readableBytes() >= PeerProtocol.ATTACHMENT_HEADER_BYTES) {
+                startAttachment(-length, input.skipBytes(Integer.BYTES).readBoolean());
+                scheduleStallCheck(context);
+            } else if (length >= 0 && input.readableBytes() >= Integer.BYTES + length) {
+                byte[] frame = new byte[length];
+                input.skipBytes(Integer.BYTES).readBytes(frame);
+                finishFrame(frame);
+            }
+        }
+    }
+
+    private void startAttachment(int length, boolean isDroppable) {
+        MemoryPool pool = network.largeArrays().getPool();
+        long ownBytes =
+                attachments.stream().mapToLong(attachment -> attachment.length).sum();
+        isDroppingMessage |= isDroppable
+                && length >= MIN_DROPPED_BYTES
+                && pool.getReservedBytes() - ownBytes >= pool.getCapacityBytes();
+        missingByteCount = length;
+        if (!isDroppingMessage) {
+            attachments.add(new byte[length]);
+            network.largeArrays().retain(attachments.getLast());
+        }
+    }
+
+    private void continueAttachment(ByteBuf input) {
+        int byteCount = Math.min(missingByteCount, input.readableBytes());
+        if (isDroppingMessage) {
+            input.skipBytes(byteCount);
+        } else {
+            input.readBytes(attachments.getLast(), attachments.getLast().length - missingByteCount, byteCount);
+        }
+        missingByteCount -= byteCount;
+        attachmentReadCount++;
+    }
+
+    private void finishFrame(byte[] frame) {
+        if (isDroppingMessage) {
+            isDroppingMessage = false;
+            network.metrics().droppedMessages().increment();
+        } else {
+            deliverMessages(new ByteReader(frame));
+        }
+        releaseAttachments();
+    }
+
+    private void deliverMessages(ByteReader input) {
+        if (!attachments.isEmpty()) {
+            input.setAttachments(attachments.clone());
+        }
         while (input.hasRemaining()) {
             Address destination = new Address(network.settings().nodeId(), input.readVarInt(), input.readVarLong());
             Address sender = new Address(peerId, input.readVarInt(), input.readVarLong());
             network.deliver(sender, destination, PeerProtocol.MESSAGE_CODEC.read(input));
         }
+    }
+
+    private void releaseAttachments() {
+        while (!attachments.isEmpty()) {
+            network.largeArrays().release(attachments.remove());
+        }
+    }
+
+    private void scheduleStallCheck(ChannelHandlerContext context) {
+        if (isStallCheckScheduled || attachments.isEmpty()) {
+            return;
+        }
+        isStallCheckScheduled = true;
+        long previousReadCount = attachmentReadCount;
+        Runnable check = () -> {
+            isStallCheckScheduled = false;
+            if (attachmentReadCount == previousReadCount) {
+                Sockets.close(context.channel());
+            } else {
+                scheduleStallCheck(context);
+            }
+        };
+        var _ = context.executor().schedule(check, STALL_TIMEOUT_NANOS, NANOSECONDS);
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        releaseAttachments();
     }
 
     @Override
