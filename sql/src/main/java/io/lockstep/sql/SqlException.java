@@ -1,5 +1,6 @@
 package io.lockstep.sql;
 
+import com.google.common.base.Ascii;
 import io.lockstep.runtime.memory.MemoryLimitException;
 import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
@@ -10,6 +11,9 @@ import org.slf4j.LoggerFactory;
 public final class SqlException extends RuntimeException {
     private static final Logger LOG = LoggerFactory.getLogger(SqlException.class);
 
+    /** Messages quote the offending value, which may have millions of characters. */
+    private static final int MAX_MESSAGE_LENGTH = 16 << 10;
+
     private final SqlError error;
 
     public SqlException(SqlError error) {
@@ -18,7 +22,7 @@ public final class SqlException extends RuntimeException {
     }
 
     public SqlException(String sqlState, String message) {
-        this(new SqlError(sqlState, message));
+        this(new SqlError(sqlState, abbreviate(message)));
     }
 
     /** Returns the 0A000 error "{@code construct} is not supported". */
@@ -50,6 +54,10 @@ public final class SqlException extends RuntimeException {
         return new SqlError(SqlState.INTERNAL_ERROR, messagePrefix + ": " + failure);
     }
 
+    private static String abbreviate(String text) {
+        return Ascii.truncate(text, MAX_MESSAGE_LENGTH, "...");
+    }
+
     public SqlError error() {
         return error;
     }
@@ -59,7 +67,7 @@ public final class SqlException extends RuntimeException {
     }
 
     public SqlException withDetail(String detail) {
-        return new SqlException(error.withDetail(detail));
+        return new SqlException(error.withDetail(abbreviate(detail)));
     }
 
     public SqlException withHint(String hint) {

@@ -157,6 +157,7 @@ public final class KeyCodec {
         }
         int start = output.size();
         byte[] digits = value.unscaledValue().abs().toString().getBytes(UTF_8);
+        Decimals.recordConversion(digits.length);
         int digitCount = digits.length;
         while (digits[digitCount - 1] == '0') {
             digitCount--;

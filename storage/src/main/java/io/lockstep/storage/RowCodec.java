@@ -91,8 +91,11 @@ public final class RowCodec {
                 output.writeLong(uuid.getMostSignificantBits());
                 output.writeLong(uuid.getLeastSignificantBits());
             }
-            case BigDecimal decimal ->
-                writePayload(output, DECIMAL, decimal.toPlainString().getBytes(UTF_8));
+            case BigDecimal decimal -> {
+                byte[] digits = decimal.toPlainString().getBytes(UTF_8);
+                Decimals.recordConversion(digits.length);
+                writePayload(output, DECIMAL, digits);
+            }
             case byte[] bytes -> writePayload(output, BYTES, bytes);
             case List<?> elements -> writePayload(output, ARRAY, encode(elements.toArray()));
             default ->
@@ -277,7 +280,7 @@ public final class RowCodec {
                         readSigned(bytes, offset + 1, Long.BYTES),
                         readSigned(bytes, offset + 1 + Long.BYTES, Long.BYTES));
             case TEXT -> readText(bytes, offset);
-            case DECIMAL -> new BigDecimal(readText(bytes, offset));
+            case DECIMAL -> Decimals.parse(readText(bytes, offset));
             case BYTES -> copyPayload(bytes, offset);
             case ARRAY -> Arrays.asList(decode(copyPayload(bytes, offset)));
         };

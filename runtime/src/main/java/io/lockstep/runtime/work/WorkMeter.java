@@ -59,7 +59,14 @@ public final class WorkMeter {
      */
     public static void chargeMemory(long byteCount) {
         WorkMeter meter = getCurrent();
+        meter.addUnits(byteCount * UNITS_PER_ALLOCATED_BYTE);
         meter.setAllocatedBytes(meter.allocatedBytes + byteCount);
+    }
+
+    /** Like {@link #chargeMemory}, for memory that is garbage before the next charge. */
+    public static void chargeTemporaryMemory(long byteCount) {
+        chargeMemory(byteCount);
+        getCurrent().allocatedBytes -= byteCount;
     }
 
     /** Runs {@code call}, which uses state of the event loop, on that loop and without interruption. */
@@ -137,13 +144,10 @@ public final class WorkMeter {
         return allocatedBytes;
     }
 
-    /** Replaces the count of memory in use, typically because temporary values are garbage. Growth is a charge. */
+    /** Replaces the count of memory in use, typically because temporary values are garbage. Growth reserves it. */
     public void setAllocatedBytes(long byteCount) {
-        if (byteCount > allocatedBytes) {
-            if (computation != null) {
-                computation.reserveMemory(byteCount);
-            }
-            addUnits((byteCount - allocatedBytes) * UNITS_PER_ALLOCATED_BYTE);
+        if (computation != null) {
+            computation.reserveMemory(byteCount);
         }
         allocatedBytes = byteCount;
     }

@@ -1,20 +1,23 @@
 package io.lockstep.sql.expression;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.type.Interval;
 import io.lockstep.sql.type.Jsonb;
 import io.lockstep.sql.type.SqlType;
-import io.lockstep.sql.type.Values;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.List;
 
 /** Evaluates the comparison nodes in three-valued logic. */
 final class ComparisonEvaluators {
+    private static final int UNITS_PER_ELEMENT = 10;
+
     private ComparisonEvaluators() {}
 
     static Evaluator compareValues(ComparisonOperator operator, SqlType type, Evaluator left, Evaluator right) {
         boolean hasCanonicalValues = type.hasCanonicalValues();
         return (row, context) -> {
             Object leftValue = left.evaluate(row, context);
-            Object rightValue = right.evaluate(row, context);
+            Object rightValue = right.evaluateHolding(leftValue, row, context);
             if (leftValue == null || rightValue == null) {
                 return null;
             }
@@ -27,7 +30,7 @@ final class ComparisonEvaluators {
         return (row, context) -> {
             Object value = operand.evaluate(row, context);
             for (int i = 0; i < candidates.length; i++) {
-                Object candidate = candidates[i].evaluate(row, context);
+                Object candidate = candidates[i].evaluateHolding(value, row, context);
                 if (value != null && candidate != null && compare(value, candidate, type.hasCanonicalValues()) == 0) {
                     return results[i].evaluate(row, context);
                 }
@@ -41,11 +44,11 @@ final class ComparisonEvaluators {
             int order = 0;
             for (int i = 0; i < left.length && order == 0; i++) {
                 Object leftValue = left[i].evaluate(row, context);
-                Object rightValue = right[i].evaluate(row, context);
+                Object rightValue = right[i].evaluateHolding(leftValue, row, context);
                 if (leftValue == null || rightValue == null) {
                     return null;
                 }
-                order = Values.compare(leftValue, rightValue);
+                order = ValueCosts.compareMetered(leftValue, rightValue);
             }
             return operator.matches(order);
         };
@@ -58,7 +61,7 @@ final class ComparisonEvaluators {
                 && node.operator() == (isAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
         return (row, context) -> {
             Object value = left.evaluate(row, context);
-            if (!(array.evaluate(row, context) instanceof List<?> elements)) {
+            if (!(array.evaluateHolding(value, row, context) instanceof List<?> elements)) {
                 return null;
             }
             if (value == null) {
@@ -70,6 +73,7 @@ final class ComparisonEvaluators {
                 }
                 return searchable.containsValue(null) ? null : (Object) isAll;
             }
+            WorkMeter.chargeWork((long) UNITS_PER_ELEMENT * elements.size());
             Boolean result = isAll;
             for (Object element : elements) {
                 if (element == null) {
@@ -84,7 +88,7 @@ final class ComparisonEvaluators {
 
     private static int compare(Object left, Object right, boolean hasCanonicalValues) {
         if (hasCanonicalValues) {
-            return Values.compare(left, right);
+            return ValueCosts.compareMetered(left, right);
         }
         if (left instanceof String json) {
             return Jsonb.areEqual(Jsonb.parse(json), Jsonb.parse((String) right)) ? 0 : 1;

@@ -1,11 +1,9 @@
 package io.lockstep.sql.expression;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.function.CastRules;
-import io.lockstep.sql.function.Casts;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.FunctionRegistry;
-import io.lockstep.sql.function.ScalarFunction;
 import io.lockstep.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
@@ -13,11 +11,12 @@ import java.util.function.Function;
 
 /** Compiles an expression into a tree of closures, so that evaluation resolves no name or type. */
 public final class ExpressionCompiler {
-    private static final ExpressionCompiler WITHOUT_SUBQUERIES = new ExpressionCompiler(_ -> {
-        throw SqlException.unsupported("a subquery in this context");
-    });
+    private static final int MAX_UNMETERED_NODE_COUNT = 32;
+    private static final int UNITS_PER_NODE = 20;
+    private static final int BYTES_PER_NODE = 32;
 
     private final Function<Expression, Evaluator> subqueryCompiler;
+    private long nodeCount;
 
     /** Creates a compiler that passes subqueries and outer references to {@code subqueryCompiler}. */
     public ExpressionCompiler(Function<Expression, Evaluator> subqueryCompiler) {
@@ -26,106 +25,95 @@ public final class ExpressionCompiler {
 
     /** Compiles an expression that has no subquery. */
     public static Evaluator compile(Expression expression) {
-        return WITHOUT_SUBQUERIES.createEvaluator(expression);
+        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery).createEvaluator(expression);
     }
 
     public static Evaluator[] compileAll(List<? extends Expression> expressions) {
-        return WITHOUT_SUBQUERIES.createEvaluators(expressions);
+        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery).createEvaluators(expressions);
     }
 
     public Evaluator[] createEvaluators(List<? extends Expression> expressions) {
-        Evaluator[] evaluators = new Evaluator[expressions.size()];
-        Arrays.setAll(evaluators, i -> createEvaluator(expressions.get(i)));
+        long previousNodeCount = nodeCount;
+        Evaluator[] evaluators = compileNodes(expressions);
+        if (evaluators.length > 0) {
+            evaluators[0] = chargeNodes(evaluators[0], nodeCount - previousNodeCount);
+        }
         return evaluators;
     }
 
     public Evaluator createEvaluator(Expression expression) {
+        return createEvaluators(List.of(expression))[0];
+    }
+
+    private static Evaluator refuseSubquery(Expression subquery) {
+        throw SqlException.unsupported("a subquery in this context");
+    }
+
+    /** Makes each evaluation charge the {@link WorkMeter} for {@code count} nodes, if they are many. */
+    private static Evaluator chargeNodes(Evaluator evaluator, long count) {
+        if (count <= MAX_UNMETERED_NODE_COUNT) {
+            return evaluator;
+        }
+        return (row, context) -> {
+            WorkMeter.chargeWork(count * UNITS_PER_NODE);
+            return evaluator.evaluate(row, context);
+        };
+    }
+
+    private Evaluator[] compileNodes(List<? extends Expression> expressions) {
+        Evaluator[] evaluators = new Evaluator[expressions.size()];
+        Arrays.setAll(evaluators, i -> compileNode(expressions.get(i)));
+        return evaluators;
+    }
+
+    private Evaluator compileNode(Expression expression) {
+        nodeCount++;
+        WorkMeter.chargeMemory(BYTES_PER_NODE);
         return switch (expression) {
             case Expression.Column(int index, SqlType _) -> (row, _) -> row[index];
             case Expression.Literal literal -> (_, _) -> literal.value();
             case Expression.Parameter(int index, SqlType _) -> (_, context) -> context.getParameter(index);
-            case Expression.Call call -> compileCall(call);
-            case Expression.Cast cast -> compileCast(cast);
+            case Expression.Call call ->
+                CallEvaluators.callFunction(
+                        FunctionRegistry.getBySignature(call.function()), compileNodes(call.arguments()));
+            case Expression.Cast cast -> CallEvaluators.castValue(cast, compileNode(cast.operand()));
             case Expression.Comparison node ->
                 ComparisonEvaluators.compareValues(
-                        node.operator(),
-                        node.left().type(),
-                        createEvaluator(node.left()),
-                        createEvaluator(node.right()));
+                        node.operator(), node.left().type(), compileNode(node.left()), compileNode(node.right()));
             case Expression.RowComparison node ->
                 ComparisonEvaluators.compareRows(
-                        node.operator(), createEvaluators(node.left()), createEvaluators(node.right()));
+                        node.operator(), compileNodes(node.left()), compileNodes(node.right()));
             case Expression.ArrayComparison node ->
                 ComparisonEvaluators.compareWithArray(
-                        node, createEvaluator(node.left()), compileSearchedArray(node.array()));
+                        node, compileNode(node.left()), compileSearchedArray(node.array()));
             case Expression.And and -> compileConnective(and.operands(), false);
             case Expression.Or or -> compileConnective(or.operands(), true);
             case Expression.Not not -> {
-                Evaluator operand = createEvaluator(not.operand());
+                Evaluator operand = compileNode(not.operand());
                 yield (row, context) ->
                         operand.evaluate(row, context) instanceof Boolean value ? (Object) !value : null;
             }
             case Expression.IsNull isNull -> {
-                Evaluator operand = createEvaluator(isNull.operand());
+                Evaluator operand = compileNode(isNull.operand());
                 yield (row, context) -> operand.evaluate(row, context) == null;
             }
             case Expression.Case node -> compileCase(node);
             case Expression.SimpleCase node ->
                 ComparisonEvaluators.selectByEquality(
                         node.operand().type(),
-                        createEvaluator(node.operand()),
-                        createEvaluators(node.candidates()),
-                        createEvaluators(node.results()),
-                        createEvaluator(node.otherwise()));
+                        compileNode(node.operand()),
+                        compileNodes(node.candidates()),
+                        compileNodes(node.results()),
+                        compileNode(node.otherwise()));
             case Expression.Coalesce node -> compileCoalesce(node);
             case Expression.ArrayConstructor node -> compileArray(node);
             case Expression.Subquery _, Expression.OuterReference _ -> subqueryCompiler.apply(expression);
         };
     }
 
-    @SuppressWarnings("unchecked") // Resolution converted the arguments to the parameter types that the body declares.
-    private Evaluator compileCall(Expression.Call call) {
-        ScalarFunction function = FunctionRegistry.getBySignature(call.function());
-        Evaluator[] arguments = createEvaluators(call.arguments());
-        return switch (function.body()) {
-            case ScalarFunction.Unary<?> body ->
-                (row, context) -> {
-                    Object value = arguments[0].evaluate(row, context);
-                    return value == null ? null : ((ScalarFunction.Unary<Object>) body).apply(value);
-                };
-            case ScalarFunction.Binary<?, ?> body ->
-                (row, context) -> {
-                    Object left = arguments[0].evaluate(row, context);
-                    Object right = arguments[1].evaluate(row, context);
-                    return left == null || right == null
-                            ? null
-                            : ((ScalarFunction.Binary<Object, Object>) body).apply(left, right);
-                };
-            case ScalarFunction.General body ->
-                (row, context) -> {
-                    Object[] values = Evaluator.evaluateAll(arguments, row, context);
-                    return function.isStrict() && Arrays.asList(values).contains(null)
-                            ? null
-                            : body.apply(values, context);
-                };
-        };
-    }
-
-    private Evaluator compileCast(Expression.Cast cast) {
-        Evaluator operand = createEvaluator(cast.operand());
-        if (CastRules.isIdentity(cast.operand().type(), cast.type())) {
-            return operand;
-        }
-        Casts.Converter converter = Casts.createConverter(cast.operand().type(), cast.type(), cast.isExplicit());
-        return (row, context) -> {
-            Object value = operand.evaluate(row, context);
-            return value == null ? null : converter.convert(value, context);
-        };
-    }
-
     /** Compiles AND or OR: the first operand equal to {@code decidingValue} is the result. */
     private Evaluator compileConnective(List<Expression> expressions, boolean decidingValue) {
-        Evaluator[] operands = createEvaluators(expressions);
+        Evaluator[] operands = compileNodes(expressions);
         return (row, context) -> {
             Boolean result = !decidingValue;
             for (Evaluator operand : operands) {
@@ -141,9 +129,9 @@ public final class ExpressionCompiler {
     }
 
     private Evaluator compileCase(Expression.Case node) {
-        Evaluator[] conditions = createEvaluators(node.conditions());
-        Evaluator[] results = createEvaluators(node.results());
-        Evaluator otherwise = createEvaluator(node.otherwise());
+        Evaluator[] conditions = compileNodes(node.conditions());
+        Evaluator[] results = compileNodes(node.results());
+        Evaluator otherwise = compileNode(node.otherwise());
         return (row, context) -> {
             for (int i = 0; i < conditions.length; i++) {
                 if (conditions[i].test(row, context)) {
@@ -155,7 +143,7 @@ public final class ExpressionCompiler {
     }
 
     private Evaluator compileCoalesce(Expression.Coalesce node) {
-        Evaluator[] operands = createEvaluators(node.operands());
+        Evaluator[] operands = compileNodes(node.operands());
         return (row, context) -> {
             for (Evaluator operand : operands) {
                 Object value = operand.evaluate(row, context);
@@ -172,11 +160,11 @@ public final class ExpressionCompiler {
             SearchableArray constant = new SearchableArray(elements.toArray());
             return (_, _) -> constant;
         }
-        return createEvaluator(array);
+        return compileNode(array);
     }
 
     private Evaluator compileArray(Expression.ArrayConstructor node) {
-        Evaluator[] elements = createEvaluators(node.elements());
+        Evaluator[] elements = compileNodes(node.elements());
         if (node.elements().stream().allMatch(Expression.Literal.class::isInstance)) {
             SearchableArray constant =
                     new SearchableArray(Evaluator.evaluateAll(elements, new Object[0], EvaluationContext.EMPTY));

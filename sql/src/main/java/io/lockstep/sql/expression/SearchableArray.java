@@ -1,25 +1,35 @@
 package io.lockstep.sql.expression;
 
-import com.google.common.base.Suppliers;
-import io.lockstep.sql.type.Values;
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.AbstractList;
 import java.util.Arrays;
-import java.util.function.Supplier;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An array value that many rows are compared with, so {@code IN} searches a sorted copy instead of scanning it. */
 public final class SearchableArray extends AbstractList<@Nullable Object> {
+    private static final int UNITS_PER_SORTED_ELEMENT = 100;
+
     private final Object[] elements;
-    private final Supplier<Object[]> sortedElements;
+
+    /** Threads may each sort once: with a lock, an event loop could wait for a computation. */
+    private volatile @Nullable List<@Nullable Object> sortedElements;
 
     public SearchableArray(Object[] elements) {
         this.elements = elements;
-        sortedElements = Suppliers.memoize(
-                () -> Arrays.stream(elements).sorted(Values::compare).toArray());
     }
 
     boolean containsValue(@Nullable Object value) {
-        return Arrays.binarySearch(sortedElements.get(), value, Values::compare) >= 0;
+        List<@Nullable Object> sorted = sortedElements;
+        if (sorted == null) {
+            WorkMeter.chargeWork((long) UNITS_PER_SORTED_ELEMENT * elements.length);
+            sorted = Arrays.asList(elements.clone());
+            sorted.sort(ValueCosts::compareMetered);
+            sortedElements = sorted;
+        }
+        return Collections.binarySearch(sorted, value, ValueCosts::compareMetered) >= 0;
     }
 
     @Override

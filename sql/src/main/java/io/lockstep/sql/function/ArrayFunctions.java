@@ -1,14 +1,12 @@
 package io.lockstep.sql.function;
 
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
+import com.google.common.collect.Lists;
+import io.lockstep.sql.type.Series;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
 import io.lockstep.sql.type.TypeKind;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -87,13 +85,11 @@ final class ArrayFunctions {
                         }
                         Object nullText = values.length > 2 ? values[2] : null;
                         return TextFunctions.joinNonNull(
-                                ((List<?>) values[0])
-                                        .stream()
-                                                .map(element -> element == null
-                                                        ? nullText
-                                                        : TextFormat.format(
-                                                                element, elementType, context.getTimeZone()))
-                                                .toList(),
+                                Lists.<Object, @Nullable Object>transform(
+                                        Collections.unmodifiableList((List<?>) values[0]),
+                                        element -> element == null
+                                                ? nullText
+                                                : TextFormat.format(element, elementType, context.getTimeZone())),
                                 (String) values[1]);
                     });
         }
@@ -119,13 +115,13 @@ final class ArrayFunctions {
                 typed.apply("greatest(T[]): T"),
                 (List<?> values) -> values.stream()
                         .filter(Objects::nonNull)
-                        .max(Values::compare)
+                        .max(ValueCosts::compareMetered)
                         .orElse(null));
         functions.addUnary(
                 typed.apply("least(T[]): T"),
                 (List<?> values) -> values.stream()
                         .filter(Objects::nonNull)
-                        .min(Values::compare)
+                        .min(ValueCosts::compareMetered)
                         .orElse(null));
     }
 
@@ -148,7 +144,7 @@ final class ArrayFunctions {
                 Volatility.IMMUTABLE,
                 (values, _) -> values[0] instanceof List<?> array
                         ? array.stream()
-                                .filter(element -> Values.compare(element, values[1]) != 0)
+                                .filter(element -> ValueCosts.compareMetered(element, values[1]) != 0)
                                 .toList()
                         : null);
     }
@@ -158,9 +154,10 @@ final class ArrayFunctions {
     }
 
     private static Set<Object> collectNonNull(List<?> array) {
+        ValueCosts.chargeSortedSet(array.size());
         return array.stream()
                 .filter(Objects::nonNull)
-                .collect(Collectors.toCollection(() -> new TreeSet<>(Values::compare)));
+                .collect(Collectors.toCollection(() -> new TreeSet<>(ValueCosts::compareMetered)));
     }
 
     private static @Nullable Object concatenateArrays(@Nullable Object left, @Nullable Object right) {
@@ -173,44 +170,10 @@ final class ArrayFunctions {
 
     private static @Nullable Long findPosition(List<?> array, @Nullable Object value) {
         for (int i = 0; i < array.size(); i++) {
-            if (Values.compare(array.get(i), value) == 0) {
+            if (ValueCosts.compareMetered(array.get(i), value) == 0) {
                 return i + 1L;
             }
         }
         return null;
-    }
-
-    /** An arithmetic progression that takes constant memory. */
-    private static final class Series extends AbstractList<Long> {
-        private final long first;
-        private final long step;
-        private final int size;
-
-        Series(long first, long last, long step) {
-            if (step == 0) {
-                throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
-            }
-            BigDecimal stepCount = BigDecimal.valueOf(last)
-                    .subtract(BigDecimal.valueOf(first))
-                    .divide(BigDecimal.valueOf(step), 0, RoundingMode.FLOOR);
-            if (stepCount.doubleValue() >= Integer.MAX_VALUE) {
-                throw new SqlException(
-                        SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "generate_series is limited to " + Integer.MAX_VALUE + " rows");
-            }
-            this.first = first;
-            this.step = step;
-            this.size = stepCount.signum() < 0 ? 0 : stepCount.intValue() + 1;
-        }
-
-        @Override
-        public Long get(int index) {
-            return first + index * step;
-        }
-
-        @Override
-        public int size() {
-            return size;
-        }
     }
 }

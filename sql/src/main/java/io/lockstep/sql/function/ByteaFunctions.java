@@ -7,6 +7,8 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -24,14 +26,17 @@ final class ByteaFunctions {
             return Bytes.concat(left, right);
         });
         functions.addUnary("md5(bytea): text", ByteaFunctions::computeMd5);
-        functions.addUnary("md5(text): text", (String text) -> computeMd5(text.getBytes(UTF_8)));
+        functions.addUnary("md5(text): text", (String text) -> {
+            ValueCosts.chargeValue(text, 2);
+            return computeMd5(text.getBytes(UTF_8));
+        });
         functions.addUnary(
                 "sha256(bytea): bytea",
                 (byte[] bytes) -> Hashing.sha256().hashBytes(bytes).asBytes());
         functions.addBinary(
                 "encode(bytea, text): text",
                 (byte[] bytes, String encoding) ->
-                        isHex(encoding) ? HexFormat.of().formatHex(bytes) : encodeBase64(bytes));
+                        isHex(encoding) ? TextFormat.formatHex("", bytes) : encodeBase64(bytes));
         functions.addBinary("decode(text, text): bytea", ByteaFunctions::decodeText);
     }
 
@@ -42,12 +47,14 @@ final class ByteaFunctions {
 
     /** PostgreSQL ends every full line with a line feed, even the last. */
     private static String encodeBase64(byte[] bytes) {
+        ValueCosts.chargeValue(bytes, 2);
         String text =
                 Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes);
         return bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0 ? text + "\n" : text;
     }
 
     private static byte[] decodeText(String text, String encoding) {
+        ValueCosts.chargeValue(text, 1);
         String digits = CharMatcher.whitespace().removeFrom(text);
         try {
             return isHex(encoding)

@@ -1,8 +1,10 @@
 package io.lockstep.sql.function;
 
 import com.google.common.base.Strings;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.type.DateTimes;
+import io.lockstep.sql.type.TextBuilder;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
@@ -22,6 +24,8 @@ final class DateTimeTemplates {
             Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\"?|\\\\\")|(FM|fm)?(Month|Mon|Day|Dy|" + PATTERNS + "|"
                     + PATTERNS.toLowerCase(Locale.ROOT) + ")(TH|th|SP)?");
 
+    private static final long UNITS_PER_TOKEN = 200;
+
     private DateTimeTemplates() {}
 
     static void define(FunctionDefinitions functions) {
@@ -39,11 +43,20 @@ final class DateTimeTemplates {
             return null;
         }
         LocalDateTime time = DateTimes.toLocalDateTime(timestamp);
-        return TOKEN.matcher(template)
-                .replaceAll(token -> token.group(1) != null
-                        ? Matcher.quoteReplacement(token.group(1).replaceAll("\\\\(.)|\"", "$1"))
-                        : formatField(
-                                time, token.group(3) + Strings.nullToEmpty(token.group(4)), token.group(2) == null));
+        WorkMeter.chargeWork(UNITS_PER_TOKEN * template.length());
+        TextBuilder output = new TextBuilder();
+        int copiedIndex = 0;
+        for (Matcher token = TOKEN.matcher(new MeteredText(template, 1)); token.find(); copiedIndex = token.end()) {
+            output.append(template, copiedIndex, token.start())
+                    .append(
+                            token.group(1) != null
+                                    ? token.group(1).replaceAll("\\\\(.)|\"", "$1")
+                                    : formatField(
+                                            time,
+                                            token.group(3) + Strings.nullToEmpty(token.group(4)),
+                                            token.group(2) == null));
+        }
+        return output.append(template, copiedIndex, template.length()).build();
     }
 
     private static String formatField(LocalDateTime time, String pattern, boolean isPadded) {

@@ -27,6 +27,10 @@ public final class FunctionRegistry {
         return BY_NAME.get(name);
     }
 
+    public static List<ScalarFunction> listFunctions() {
+        return List.copyOf(BY_NAME.values());
+    }
+
     public static ScalarFunction getBySignature(String signature) {
         ScalarFunction function = BY_SIGNATURE.get(signature);
         if (function == null) {

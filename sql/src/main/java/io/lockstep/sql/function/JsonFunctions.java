@@ -7,24 +7,33 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.Jsonb;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
 import io.lockstep.sql.type.TypeKind;
+import io.lockstep.sql.type.ValueCosts;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of jsonb. */
 final class JsonFunctions {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    private static final long UNITS_PER_COMPARISON = 50;
+    private static final long UNITS_PER_CONVERSION = 1000;
 
     private JsonFunctions() {}
 
@@ -114,12 +123,13 @@ final class JsonFunctions {
             return Jsonb.formatArray(
                     Lists.transform((List<?>) value, element -> convertToJson(element, type.elementType(), zone)));
         }
+        WorkMeter.chargeWork(UNITS_PER_CONVERSION);
         String text = TextFormat.format(value, type, zone);
         boolean isNumber = type.isInteger()
                 || value instanceof BigDecimal
                 || (value instanceof Double number && Double.isFinite(number));
         if (isNumber || type.is(TypeKind.JSON) || type.is(TypeKind.JSONB)) {
-            return Jsonb.format(Jsonb.parse(text));
+            return (String) TextFormat.parse(text, SqlType.of(TypeKind.JSONB), zone);
         }
         // JSON uses ISO 8601: a T before the time, and minutes in the offset.
         return Jsonb.format(NODES.textNode(
@@ -168,25 +178,52 @@ final class JsonFunctions {
     }
 
     private static boolean containsNode(JsonNode whole, JsonNode part) {
+        WorkMeter.chargeWork(
+                UNITS_PER_COMPARISON + (part.isTextual() ? part.textValue().length() : 0));
         if (part.isObject()) {
             return whole.isObject()
                     && part.propertyStream()
                             .allMatch(property -> containsNode(whole.path(property.getKey()), property.getValue()));
         }
         if (part.isArray()) {
-            return whole.isArray()
-                    && part.valueStream()
-                            .allMatch(element ->
-                                    whole.valueStream().anyMatch(candidate -> containsNode(candidate, element)));
+            return whole.isArray() && containsElements(whole, part);
         }
         return Jsonb.areEqual(whole, part);
     }
 
+    /** Looks scalars up in a set. Containment of containers has no order, so each is compared with every candidate. */
+    private static boolean containsElements(JsonNode whole, JsonNode part) {
+        Set<JsonNode> scalars = new TreeSet<>(JsonFunctions::compareScalars);
+        List<JsonNode> containers = new ArrayList<>();
+        ValueCosts.chargeSortedSet(part.size());
+        part.forEach(element -> (element.isValueNode() ? scalars : containers).add(element));
+        whole.valueStream().filter(JsonNode::isValueNode).forEach(scalars::remove);
+        return scalars.isEmpty()
+                && containers.stream()
+                        .allMatch(
+                                element -> whole.valueStream().anyMatch(candidate -> containsNode(candidate, element)));
+    }
+
+    private static int compareScalars(JsonNode left, JsonNode right) {
+        if (left.getNodeType() != right.getNodeType()) {
+            return left.getNodeType().compareTo(right.getNodeType());
+        }
+        return left.isNumber()
+                ? ValueCosts.compareMetered(left.decimalValue(), right.decimalValue())
+                : ValueCosts.compareMetered(left.asText(), right.asText());
+    }
+
     private static List<Boolean> testKeys(String json, List<String> keys) {
         JsonNode node = Jsonb.parse(json);
+        ValueCosts.chargeSortedSet(node.size());
+        Set<String> elements = wrapInArray(node)
+                .valueStream()
+                .map(JsonNode::textValue)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
         return keys.stream()
                 .filter(Objects::nonNull)
-                .map(key -> hasKey(node, key))
+                .map(key -> node.has(key) || elements.contains(key))
                 .toList();
     }
 

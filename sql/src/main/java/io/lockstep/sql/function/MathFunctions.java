@@ -1,8 +1,10 @@
 package io.lockstep.sql.function;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.Numerics;
+import io.lockstep.storage.Decimals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.UUID;
@@ -80,8 +82,9 @@ final class MathFunctions {
     }
 
     private static BigDecimal roundToScale(BigDecimal value, long scale, RoundingMode mode) {
-        return Numerics.normalize(
-                value.setScale(Math.clamp(scale, -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE), mode));
+        int newScale = Math.clamp(scale, -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE);
+        WorkMeter.chargeWork(Decimals.estimateWorkUnits(Math.abs(newScale)));
+        return Numerics.normalize(value.setScale(newScale, mode));
     }
 
     private static double computePower(Double base, Double exponent) {

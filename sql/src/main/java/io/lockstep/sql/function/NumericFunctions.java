@@ -1,6 +1,7 @@
 package io.lockstep.sql.function;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.type.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -10,6 +11,7 @@ import java.util.function.Function;
 /** Roots, powers and logarithms of numerics. A result has 16 significant digits, or the scale of its arguments if that is more. */
 final class NumericFunctions {
     private static final int GUARD_DIGITS = 12;
+    private static final long UNITS_PER_SQUARED_DIGIT = 200;
     /** Bounds the time of one evaluation. */
     private static final int MAX_RESULT_DIGITS = 2600;
 
@@ -77,6 +79,8 @@ final class NumericFunctions {
                 Math.max((long) Numerics.MIN_SIGNIFICANT_DIGITS - (int) digitCount, minScale),
                 0,
                 Numerics.MAX_RESULT_SCALE);
+        long precision = Math.max(0, (long) digitCount + scale + GUARD_DIGITS);
+        WorkMeter.chargeWork(UNITS_PER_SQUARED_DIGIT * precision * precision);
         BigDecimal result = digitCount < -scale - 2
                 ? BigDecimal.ZERO
                 : function.apply(new MathContext((int) digitCount + scale + GUARD_DIGITS));

@@ -4,6 +4,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.re2j.Matcher;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.type.TextBuilder;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,23 +71,26 @@ final class RegexFunctions {
         Matcher matcher = createMatcher(text, regex, flags);
         return matcher.find()
                 ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-                        .mapToObj(matcher::group)
+                        .mapToObj(group -> matcher.start(group) < 0
+                                ? null
+                                : TextFunctions.copyElement(text, matcher.start(group), matcher.end(group)))
                         .toList()
                 : null;
     }
 
     private String replaceMatches(String text, String regex, String replacement, String flags) {
         Matcher matcher = createMatcher(text, regex, flags.replace("g", ""));
-        StringBuilder output = new StringBuilder();
+        TextBuilder output = new TextBuilder();
         int copiedIndex = 0;
         for (boolean isFirst = true; (isFirst || flags.contains("g")) && matcher.find(); isFirst = false) {
             appendReplacement(output.append(text, copiedIndex, matcher.start()), replacement, matcher);
             copiedIndex = matcher.end();
         }
-        return output.append(text, copiedIndex, text.length()).toString();
+        return output.append(text, copiedIndex, text.length()).build();
     }
 
-    private static void appendReplacement(StringBuilder output, String replacement, Matcher matcher) {
+    private static void appendReplacement(TextBuilder output, String replacement, Matcher matcher) {
+        ValueCosts.chargeValue(replacement, 0);
         for (int i = 0; i < replacement.length(); i++) {
             char escaped =
                     replacement.charAt(i) == '\\' && i + 1 < replacement.length() ? replacement.charAt(i + 1) : ' ';
@@ -105,7 +110,7 @@ final class RegexFunctions {
         int partStart = 0;
         for (Matcher matcher = createMatcher(text, regex, ""); matcher.find(); ) {
             if (matcher.end() > partStart && matcher.start() < text.length()) {
-                parts.add(text.substring(partStart, matcher.start()));
+                parts.add(TextFunctions.copyElement(text, partStart, matcher.start()));
                 partStart = matcher.end();
             }
         }

@@ -1,10 +1,13 @@
 package io.lockstep.sql.function;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Ints;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.stream.Stream;
@@ -13,17 +16,31 @@ import java.util.stream.Stream;
 final class RegularExpression {
     private static final int MAX_LENGTH = 10_000;
     private static final long MAX_EXPANSION = 100_000;
+    private static final long MAX_CACHED_BYTES = 4 << 20;
+    private static final long UNITS_PER_INSTRUCTION = 3;
     private static final Pattern REPETITION_BOUND = Pattern.compile("\\{(?:\\d+,)?(\\d{1,4}),?}");
-    private static final LoadingCache<Source, RegularExpression> CACHE =
-            Caffeine.newBuilder().maximumSize(128).executor(Runnable::run).build(RegularExpression::new);
+    private static final Cache<Source, RegularExpression> CACHE = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_BYTES)
+            .weigher((Source _, RegularExpression expression) -> Ints.saturatedCast(expression.size.estimateBytes()))
+            .executor(Runnable::run)
+            .build();
 
     private record Source(String text, boolean ignoresCase, boolean isFirstRevision) {}
 
+    /** Upper bounds of the compiled program. */
+    private record ProgramSize(long instructionCount, long groupCount) {
+        /** Each instruction can hold a matcher thread, which has two positions per group. */
+        long estimateBytes() {
+            return 1024 + instructionCount * (160 + 2 * Long.BYTES * groupCount);
+        }
+    }
+
+    private final ProgramSize size;
     private final Pattern pattern;
     private final boolean hasMixedGreediness;
 
     private RegularExpression(Source source) {
-        checkSize(source.text());
+        size = checkSize(source.text());
         if (source.isFirstRevision()) {
             hasMixedGreediness = false;
             boolean isReluctant = Stream.of("*?", "+?", "??", "}?").anyMatch(source.text()::contains);
@@ -48,7 +65,19 @@ final class RegularExpression {
     }
 
     static RegularExpression compile(String text, boolean ignoresCase, boolean isFirstRevision) {
-        return CACHE.get(new Source(text, ignoresCase, isFirstRevision));
+        Source source = new Source(text, ignoresCase, isFirstRevision);
+        RegularExpression expression = CACHE.getIfPresent(source);
+        // The charge assumes that most calls hit the cache, whose content varies between the runs of a simulation.
+        long programBytes = (expression == null ? checkSize(text) : expression.size).estimateBytes();
+        WorkMeter meter = WorkMeter.getCurrent();
+        meter.addUnits(programBytes / 4);
+        meter.setAllocatedBytes(meter.getAllocatedBytes() + programBytes);
+        if (expression == null) {
+            // Compiling inside the cache would block event loops that need another entry of the same bucket.
+            expression = new RegularExpression(source);
+            CACHE.put(source, expression);
+        }
+        return expression;
     }
 
     static SqlException createSyntaxError(String problem) {
@@ -56,7 +85,7 @@ final class RegularExpression {
     }
 
     boolean occursIn(String text) {
-        return pattern.matcher(text).find();
+        return pattern.matcher(meterText(text)).find();
     }
 
     /** Returns a matcher for the positions of matches. PostgreSQL gives a whole pattern one greediness, which RE2 cannot. */
@@ -66,19 +95,30 @@ final class RegularExpression {
                             "extracting or replacing with a regular expression that has both greedy and non-greedy parts")
                     .withHint("Replace .*? with a negated bracket expression, such as [^>]*.");
         }
-        return pattern.matcher(text);
+        return pattern.matcher(meterText(text));
+    }
+
+    private CharSequence meterText(String text) {
+        return new MeteredText(text, size.instructionCount() * (UNITS_PER_INSTRUCTION + size.groupCount() / 4));
     }
 
     /** RE2 unrolls bounded repetitions, so those of groups, which can nest, multiply the size of its program. */
-    private static void checkSize(String text) {
-        double expansion = text.length();
-        for (Matcher bound = REPETITION_BOUND.matcher(text); bound.find(); ) {
+    private static ProgramSize checkSize(String text) {
+        double groupRepetitionCount = 1;
+        long atomRepetitionCount = 0;
+        for (Matcher bound = REPETITION_BOUND.matcher(text); text.length() <= MAX_LENGTH && bound.find(); ) {
+            int count = Math.max(1, Integer.parseInt(bound.group(1)));
             if (text.startsWith(")", bound.start() - 1)) {
-                expansion *= Math.max(1, Integer.parseInt(bound.group(1)));
+                groupRepetitionCount *= count;
+            } else {
+                atomRepetitionCount += count;
             }
         }
-        if (text.length() > MAX_LENGTH || expansion > MAX_EXPANSION) {
+        if (text.length() > MAX_LENGTH || text.length() * groupRepetitionCount > MAX_EXPANSION) {
             throw new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
         }
+        return new ProgramSize(
+                (text.length() + 2 * atomRepetitionCount + 1) * (long) groupRepetitionCount,
+                CharMatcher.is('(').countIn(text));
     }
 }

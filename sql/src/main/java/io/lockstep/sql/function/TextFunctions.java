@@ -4,20 +4,33 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
-import com.google.common.primitives.Ints;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.TextBuilder;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.PrimitiveIterator;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of text. Positions count code points from 1, and letter case is ASCII's, as in collation C. */
 final class TextFunctions {
     private static final Pattern FORMAT_SPECIFIER = Pattern.compile("%(?:([1-9]\\d{0,3})\\$)?(.?)");
+
+    private static final int PART_LENGTH = 4096;
+    private static final int MAX_SCANNED_SET_LENGTH = 16;
+    private static final int UNITS_PER_SPECIFIER = 200;
 
     private TextFunctions() {}
 
@@ -26,8 +39,8 @@ final class TextFunctions {
         for (String type : List.of("text", "bpchar")) {
             functions.addUnary("octet_length(" + type + "): int4", (String text) -> (long) Utf8.encodedLength(text));
         }
-        functions.addUnary("lower(text): text", (String text) -> Ascii.toLowerCase(text));
-        functions.addUnary("upper(text): text", (String text) -> Ascii.toUpperCase(text));
+        functions.addUnary("lower(text): text", TextFunctions::convertToLowerCase);
+        functions.addUnary("upper(text): text", (String text) -> mapParts(text, Ascii::toUpperCase));
         functions.addUnary("initcap(text): text", TextFunctions::capitalizeWords);
         functions.addUnary(
                 "reverse(text): text",
@@ -36,13 +49,13 @@ final class TextFunctions {
         functions.addUnary("chr(int4): text", TextFunctions::convertCodePoint);
         functions.addUnary("boolout(bool): text", (Boolean value) -> value ? "t" : "f");
         functions.addUnary("quote_literal(text): text", TextFunctions::quoteLiteral);
-        functions.addUnary("quote_ident(text): text", Identifiers::quote);
+        functions.addUnary("quote_ident(text): text", TextFunctions::quoteIdentifier);
         functions.addBinary(
                 "starts_with ^@(text, text): bool", (String text, String prefix) -> text.startsWith(prefix));
-        functions.addBinary(
-                "strpos position(text, text): int4",
-                (String text, String part) ->
-                        text.contains(part) ? text.codePointCount(0, text.indexOf(part)) + 1L : 0L);
+        functions.addBinary("strpos position(text, text): int4", (String text, String part) -> {
+            int index = TextSearch.findIndex(text, part, 0);
+            return index < 0 ? 0L : text.codePointCount(0, index) + 1L;
+        });
         functions.addImmutable(
                 "replace(text, text, text): text",
                 values -> replaceAll((String) values[0], (String) values[1], (String) values[2]));
@@ -69,6 +82,7 @@ final class TextFunctions {
         functions.addBinary("format(text, text[]): text", TextFunctions::formatArguments);
         functions.addBinary("repeat(text, int4): text", (String text, Long count) -> {
             Values.checkLength(text.length() * count);
+            chargeText(text.length() * count, text);
             return text.repeat(Math.max(0, count.intValue()));
         });
     }
@@ -117,13 +131,43 @@ final class TextFunctions {
     }
 
     static String joinNonNull(List<?> parts, String separator) {
-        StringJoiner output = new StringJoiner(separator);
+        TextBuilder output = new TextBuilder();
+        String prefix = "";
         for (Object part : parts) {
             if (part != null) {
-                Values.checkLength(output.add((String) part).length());
+                Values.checkLength(output.length() + prefix.length() + ((String) part).length());
+                output.append(prefix).append((String) part);
+                prefix = separator;
             }
         }
-        return output.toString();
+        return output.build();
+    }
+
+    /** Returns a substring that becomes an element of an array. */
+    static String copyElement(String text, int startIndex, int endIndex) {
+        String element = text.substring(startIndex, endIndex);
+        WorkMeter.chargeMemory(Values.estimateValueBytes(element) + 2 * Long.BYTES);
+        return element;
+    }
+
+    static String convertToLowerCase(String text) {
+        return mapParts(text, Ascii::toLowerCase);
+    }
+
+    /** Applies {@code mapper}, which maps each character by itself, to parts of {@code text}, to bound its temporary memory. */
+    private static String mapParts(String text, UnaryOperator<String> mapper) {
+        if (text.length() <= PART_LENGTH) {
+            return mapper.apply(text);
+        }
+        TextBuilder output = new TextBuilder();
+        Splitter.fixedLength(PART_LENGTH).split(text).forEach(part -> output.append(mapper.apply(part)));
+        return output.build();
+    }
+
+    /** Charges the memory of {@code length} characters like those of {@code sample}. */
+    private static void chargeText(long length, String sample) {
+        WorkMeter.chargeMemory(
+                length <= PART_LENGTH ? Math.max(0, length) : length * Values.getBytesPerCharacter(sample));
     }
 
     private static long countCharacters(String text) {
@@ -139,35 +183,74 @@ final class TextFunctions {
     }
 
     private static List<String> splitText(String text, @Nullable String separator) {
-        if (separator == null || text.isEmpty()) {
-            return text.codePoints().mapToObj(Character::toString).toList();
+        List<String> fields = new ArrayList<>();
+        int endIndex = 0;
+        for (int startIndex = 0; endIndex < text.length(); ) {
+            endIndex = separator == null
+                    ? text.offsetByCodePoints(startIndex, 1)
+                    : findFieldEnd(text, separator, startIndex);
+            fields.add(copyElement(text, startIndex, endIndex));
+            startIndex = endIndex + (separator == null ? 0 : separator.length());
         }
-        return separator.isEmpty() ? List.of(text) : Splitter.on(separator).splitToList(text);
+        return fields;
+    }
+
+    /** Returns the index of the next {@code separator}, or the length of {@code text} in its last field. */
+    private static int findFieldEnd(String text, String separator, int startIndex) {
+        int index = separator.isEmpty() ? -1 : TextSearch.findIndex(text, separator, startIndex);
+        return index < 0 ? text.length() : index;
+    }
+
+    private static IntStream streamFieldStarts(String text, String separator) {
+        return IntStream.iterate(0, startIndex -> startIndex >= 0, startIndex -> {
+            int endIndex = findFieldEnd(text, separator, startIndex);
+            return endIndex == text.length() ? -1 : endIndex + separator.length();
+        });
     }
 
     private static String getField(String text, String separator, long position) {
         if (position == 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
         }
-        List<String> fields = splitText(text, separator);
-        long index = position > 0 ? position - 1 : fields.size() + position;
-        return index >= 0 && index < fields.size() ? fields.get((int) index) : "";
+        long index =
+                position > 0 ? position - 1 : streamFieldStarts(text, separator).count() + position;
+        int startIndex = index < 0
+                ? -1
+                : streamFieldStarts(text, separator).skip(index).findFirst().orElse(-1);
+        return startIndex < 0 ? "" : text.substring(startIndex, findFieldEnd(text, separator, startIndex));
     }
 
     private static String replaceAll(String text, String target, String replacement) {
-        return joinNonNull(splitText(text, target), replacement);
+        TextBuilder output = new TextBuilder();
+        for (int startIndex = 0, endIndex = 0; endIndex < text.length(); startIndex = endIndex + target.length()) {
+            endIndex = findFieldEnd(text, target, startIndex);
+            Values.checkLength(output.append(startIndex == 0 ? "" : replacement)
+                    .append(text, startIndex, endIndex)
+                    .length());
+        }
+        return output.build();
     }
 
     private static String trimCharacters(String text, String characters, boolean trimsStart, boolean trimsEnd) {
+        IntPredicate isTrimmed = createMembershipTest(characters);
         int start = 0;
         int end = text.length();
-        while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+        while (trimsStart && start < end && isTrimmed.test(text.codePointAt(start))) {
             start = text.offsetByCodePoints(start, 1);
         }
-        while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (trimsEnd && start < end && isTrimmed.test(text.codePointBefore(end))) {
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(start, end);
+    }
+
+    private static IntPredicate createMembershipTest(String characters) {
+        if (characters.length() <= MAX_SCANNED_SET_LENGTH) {
+            return codePoint -> characters.indexOf(codePoint) >= 0;
+        }
+        BitSet members = new BitSet();
+        characters.codePoints().forEach(members::set);
+        return members::get;
     }
 
     private static String padText(String text, long length, String fill, boolean padsStart) {
@@ -176,32 +259,37 @@ final class TextFunctions {
         if (missingCount <= 0 || fill.isEmpty()) {
             return sliceText(text, 0, length);
         }
+        chargeText(length, text);
+        chargeText(2 * length, fill);
         String padding =
                 sliceText(fill.repeat((int) Math.ceilDiv(missingCount, countCharacters(fill))), 0, missingCount);
         return padsStart ? padding + text : text + padding;
     }
 
     private static String translateCharacters(String text, String from, String to) {
-        int[] sources = from.codePoints().toArray();
-        int[] targets = to.codePoints().toArray();
-        StringBuilder output = new StringBuilder();
-        text.codePoints().forEach(codePoint -> {
-            int index = Ints.indexOf(sources, codePoint);
-            if (index < targets.length) {
-                output.appendCodePoint(index < 0 ? codePoint : targets[index]);
-            }
-        });
-        return output.toString();
+        Int2IntMap replacements = new Int2IntOpenHashMap();
+        PrimitiveIterator.OfInt targets = to.codePoints().iterator();
+        ValueCosts.chargeSortedSet(Math.min(from.length(), Character.MAX_CODE_POINT));
+        from.codePoints()
+                .forEach(source -> replacements.putIfAbsent(source, targets.hasNext() ? targets.nextInt() : -1));
+        TextBuilder output = new TextBuilder();
+        text.codePoints()
+                .map(codePoint -> replacements.getOrDefault(codePoint, codePoint))
+                .filter(codePoint -> codePoint >= 0)
+                .forEach(output::appendCodePoint);
+        return output.build();
     }
 
     static String capitalizeWords(String text) {
-        char[] characters = Ascii.toLowerCase(text).toCharArray();
-        for (int i = 0; i < characters.length; i++) {
-            if (i == 0 || characters[i - 1] > Ascii.MAX || !Character.isLetterOrDigit(characters[i - 1])) {
-                characters[i] = Ascii.toUpperCase(characters[i]);
-            }
+        TextBuilder output = new TextBuilder();
+        char previous = ' ';
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            boolean startsWord = previous > Ascii.MAX || !Character.isLetterOrDigit(previous);
+            output.append(startsWord ? Ascii.toUpperCase(character) : Ascii.toLowerCase(character));
+            previous = character;
         }
-        return new String(characters);
+        return output.build();
     }
 
     private static String convertCodePoint(Long codePoint) {
@@ -216,11 +304,14 @@ final class TextFunctions {
     }
 
     private static String formatArguments(String template, List<?> arguments) {
-        StringBuilder output = new StringBuilder();
+        TextBuilder output = new TextBuilder();
+        int copiedIndex = 0;
         Matcher specifier = FORMAT_SPECIFIER.matcher(template);
         int position = 0;
         while (specifier.find()) {
-            specifier.appendReplacement(output, "");
+            WorkMeter.chargeWork(UNITS_PER_SPECIFIER);
+            output.append(template, copiedIndex, specifier.start());
+            copiedIndex = specifier.end();
             if (specifier.group().equals("%%")) {
                 output.append('%');
                 continue;
@@ -232,7 +323,7 @@ final class TextFunctions {
             Values.checkLength(output.append(formatArgument(specifier.group(2), (String) arguments.get(position - 1)))
                     .length());
         }
-        return specifier.appendTail(output).toString();
+        return output.append(template, copiedIndex, template.length()).build();
     }
 
     private static String formatArgument(String conversion, @Nullable String value) {
@@ -243,13 +334,20 @@ final class TextFunctions {
                 if (value == null) {
                     throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the argument of %I must not be null");
                 }
-                yield Identifiers.quote(value);
+                yield quoteIdentifier(value);
             }
             default -> throw SqlException.unsupported("format() specifier %" + conversion);
         };
     }
 
+    private static String quoteIdentifier(String text) {
+        // Doubling each quote and then enclosing the text makes two copies of twice the size.
+        ValueCosts.chargeValue(text, 3);
+        return Identifiers.quote(text);
+    }
+
     private static String quoteLiteral(String text) {
-        return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+        return (text.contains("\\") ? "E'" : "'")
+                + mapParts(text, part -> part.replace("\\", "\\\\").replace("'", "''")) + "'";
     }
 }

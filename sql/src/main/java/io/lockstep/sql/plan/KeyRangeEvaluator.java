@@ -7,7 +7,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
-import io.lockstep.sql.type.Values;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyRangeEvaluator {
     private static final int MAX_RANGE_COUNT = 100_000;
     private static final Object[] NO_ROW = {};
+
+    /** The encoding buffer, and the start and end of a range. */
+    private static final int KEY_COPY_COUNT = 3;
 
     private final AccessPath path;
     private final Evaluator[] prefixValues;
@@ -65,7 +68,8 @@ public final class KeyRangeEvaluator {
     }
 
     private Collection<Object> sortDistinct(List<?> values, int keyIndex) {
-        TreeSet<Object> sorted = new TreeSet<>(Values::compare);
+        ValueCosts.chargeSortedSet(values.size());
+        TreeSet<Object> sorted = new TreeSet<>(ValueCosts::compareMetered);
         values.stream().filter(Objects::nonNull).forEach(sorted::add);
         return path.keys().get(keyIndex).descending() ? sorted.descendingSet() : sorted;
     }
@@ -118,6 +122,8 @@ public final class KeyRangeEvaluator {
 
     private byte[] appendValue(byte[] prefix, int keyIndex, @Nullable Object value) {
         SortKey key = path.keys().get(keyIndex);
+        ValueCosts.chargeValue(prefix, KEY_COPY_COUNT);
+        ValueCosts.chargeValue(value, KEY_COPY_COUNT);
         ByteWriter output = new ByteWriter(prefix.length + 16);
         output.writeBytes(prefix);
         KeyCodec.writeValue(output, value, key.descending(), key.nullsFirst());

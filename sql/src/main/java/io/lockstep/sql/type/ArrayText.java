@@ -1,13 +1,13 @@
 package io.lockstep.sql.type;
 
 import com.google.common.base.CharMatcher;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +20,8 @@ final class ArrayText {
             Pattern.DOTALL);
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
+    private static final int UNITS_PER_ELEMENT = 200;
+
     private ArrayText() {}
 
     static List<@Nullable Object> parse(String input, SqlType elementType, ZoneId zone) {
@@ -27,6 +29,7 @@ final class ArrayText {
         if (!text.startsWith("{") || !text.endsWith("}")) {
             throw createSyntaxError(input);
         }
+        ValueCosts.chargeValue(text, 1);
         String body = text.substring(1, text.length() - 1);
         if (body.trim().startsWith("{")) {
             throw SqlException.unsupported("a multidimensional array");
@@ -39,29 +42,51 @@ final class ArrayText {
                 throw createSyntaxError(input);
             }
             String escaped = Objects.requireNonNullElse(matcher.group(1), matcher.group(2));
-            elements.add(
-                    "null".equalsIgnoreCase(matcher.group(2))
-                            ? null
-                            : TextFormat.parse(ESCAPE.matcher(escaped).replaceAll("$1"), elementType, zone));
+            String element = escaped.indexOf('\\') < 0
+                    ? escaped
+                    : ESCAPE.matcher(escaped).replaceAll("$1");
+            elements.add("null".equalsIgnoreCase(matcher.group(2)) ? null : parseElement(element, elementType, zone));
             hasNext = !matcher.group(3).isEmpty();
             matcher.region(matcher.end(), body.length());
         }
         return elements;
     }
 
-    static String format(List<?> elements, SqlType elementType, ZoneId zone) {
-        StringJoiner output = new StringJoiner(",", "{", "}");
-        for (Object element : elements) {
-            output.add(element == null ? "NULL" : quoteElement(TextFormat.format(element, elementType, zone)));
-        }
-        return output.toString();
+    static Object parseElement(String text, SqlType elementType, ZoneId zone) {
+        WorkMeter.chargeWork(UNITS_PER_ELEMENT);
+        WorkMeter.chargeMemory(getElementBytes(elementType));
+        return TextFormat.parse(text, elementType, zone);
     }
 
-    private static String quoteElement(String text) {
-        if (text.isEmpty() || text.equalsIgnoreCase("null") || NEEDS_QUOTES.matchesAnyOf(text)) {
-            return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+    /** Returns the heap size of an empty element and of the references to it in a growing list. */
+    static int getElementBytes(SqlType elementType) {
+        return elementType.isInteger() ? 32 : elementType.is(TypeKind.INTERVAL) ? 128 : 64;
+    }
+
+    static String format(List<?> elements, SqlType elementType, ZoneId zone) {
+        TextBuilder output = new TextBuilder().append('{');
+        for (Object element : elements) {
+            output.append(output.length() == 1 ? "" : ",");
+            if (element == null) {
+                output.append("NULL");
+            } else {
+                appendElement(output, TextFormat.format(element, elementType, zone));
+            }
         }
-        return text;
+        return output.append('}').build();
+    }
+
+    private static void appendElement(TextBuilder output, String text) {
+        if (text.isEmpty() || text.equalsIgnoreCase("null") || NEEDS_QUOTES.matchesAnyOf(text)) {
+            output.append('"');
+            for (int index = 0; index < text.length(); index++) {
+                char character = text.charAt(index);
+                output.append(character == '"' || character == '\\' ? "\\" : "").append(character);
+            }
+            output.append('"');
+        } else {
+            output.append(text);
+        }
     }
 
     private static SqlException createSyntaxError(String input) {

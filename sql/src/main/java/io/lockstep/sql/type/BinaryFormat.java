@@ -3,15 +3,16 @@ package io.lockstep.sql.type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Utf8;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.storage.Decimals;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,15 +134,18 @@ public final class BinaryFormat {
     }
 
     private static Object readText(ByteBuffer input, SqlType type) {
-        try {
-            return TextFormat.parse(UTF_8.newDecoder().decode(input).toString(), type, ZoneOffset.UTC);
-        } catch (CharacterCodingException _) {
+        int offset = input.arrayOffset() + input.position();
+        int length = input.remaining();
+        if (!Utf8.isWellFormed(input.array(), offset, length)) {
             throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
         }
+        input.position(input.limit());
+        return TextFormat.parse(new String(input.array(), offset, length, UTF_8), type, ZoneOffset.UTC);
     }
 
     /** Layout, all int16: group count, weight of the first group, sign, scale, then the base-10,000 groups. */
     private static void writeNumeric(ByteWriter output, BigDecimal value) {
+        ValueCosts.chargeValue(value, 0);
         byte[] text = value.toPlainString().getBytes(UTF_8);
         writeNumeric(output, text, 0, text.length);
     }
@@ -199,8 +203,12 @@ public final class BinaryFormat {
             }
             digits.append(Strings.padStart(group, Numerics.GROUP_DIGITS, '0'));
         }
-        return new BigDecimal(new BigInteger(digits.toString()), (groupCount - weight - 1) * Numerics.GROUP_DIGITS)
-                .setScale(scale, RoundingMode.DOWN);
+        WorkMeter.chargeWork(Decimals.estimateWorkUnits(digits.length()));
+        BigDecimal value =
+                Decimals.parse(digits.toString()).scaleByPowerOfTen((weight + 1 - groupCount) * Numerics.GROUP_DIGITS);
+        ValueCosts.chargeValue(value, 1);
+        WorkMeter.chargeMemory(scale);
+        return value.setScale(scale, RoundingMode.DOWN);
     }
 
     /** Layout, all int32: dimension count, has nulls, element OID, length and lower bound, then sized elements. */
@@ -234,6 +242,7 @@ public final class BinaryFormat {
         }
         List<@Nullable Object> elements = new ArrayList<>();
         for (int i = 0; i < elementCount; i++) {
+            WorkMeter.chargeMemory(ArrayText.getElementBytes(type.elementType()));
             int length = input.getInt();
             if (length < NULL_LENGTH || length > input.remaining()) {
                 throw createFormatError(type);

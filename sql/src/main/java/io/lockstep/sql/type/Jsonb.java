@@ -3,22 +3,25 @@ package io.lockstep.sql.type;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Utf8;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 
 /** Parses JSON and prints jsonb's canonical text: keys without duplicates, ordered by length and then by bytes. */
 public final class Jsonb {
     private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxStringLength(Values.MAX_TEXT_LENGTH)
                             .maxNumberLength(Numerics.MAX_INTEGER_DIGITS)
@@ -30,9 +33,13 @@ public final class Jsonb {
     private static final Comparator<String> KEY_ORDER =
             Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Values::compareText);
 
+    private static final long UNITS_PER_CHARACTER = 10;
+    private static final long BYTES_PER_NODE = 56;
+
     private Jsonb() {}
 
     public static JsonNode parse(String text) {
+        chargeDocument(text);
         String problem = "The input is empty.";
         try {
             JsonNode node = MAPPER.readTree(text);
@@ -47,6 +54,31 @@ public final class Jsonb {
         throw createSyntaxError(problem);
     }
 
+    /** Charges the parser's buffers and the tree, which has at most one node or key for each punctuation mark. */
+    private static void chargeDocument(String text) {
+        WorkMeter.chargeWork(UNITS_PER_CHARACTER * text.length());
+        long treeBytes = Values.estimateValueBytes(text);
+        int longestRun = 0;
+        int runStart = 0;
+        boolean isInString = false;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character == '"') {
+                isInString = !isInString;
+                longestRun = Math.max(longestRun, isInString ? 0 : index - runStart);
+                runStart = index;
+            } else if (isInString) {
+                index += character == '\\' ? 1 : 0;
+            } else if (character == ',' || character == ':') {
+                treeBytes += BYTES_PER_NODE;
+            } else if (character == '[' || character == '{') {
+                treeBytes += 2 * BYTES_PER_NODE;
+            }
+        }
+        WorkMeter.chargeMemory(treeBytes);
+        WorkMeter.chargeTemporaryMemory(3L * Math.max(longestRun, isInString ? text.length() - runStart : 0));
+    }
+
     /** Compares structurally, and numbers by value. */
     public static boolean areEqual(JsonNode left, JsonNode right) {
         return left.equals(
@@ -58,16 +90,19 @@ public final class Jsonb {
 
     /** Returns the array of the jsonb texts {@code elements}, in which an SQL null becomes a JSON null. */
     public static String formatArray(List<?> elements) {
-        return elements.stream().map(Objects::toString).collect(Collectors.joining(", ", "[", "]"));
+        TextBuilder output = new TextBuilder().append('[');
+        elements.forEach(
+                element -> output.append(output.length() == 1 ? "" : ", ").append(Objects.toString(element)));
+        return output.append(']').build();
     }
 
     public static String format(JsonNode node) {
-        StringBuilder output = new StringBuilder();
+        TextBuilder output = new TextBuilder();
         appendNode(output, node);
-        return output.toString();
+        return output.build();
     }
 
-    private static void appendNode(StringBuilder output, JsonNode node) {
+    private static void appendNode(TextBuilder output, JsonNode node) {
         switch (node.getNodeType()) {
             case OBJECT -> appendObject(output, node);
             case ARRAY -> {
@@ -84,7 +119,7 @@ public final class Jsonb {
         Values.checkLength(output.length());
     }
 
-    private static void appendObject(StringBuilder output, JsonNode object) {
+    private static void appendObject(TextBuilder output, JsonNode object) {
         List<String> keys = object.properties().stream()
                 .map(property -> checkString(property.getKey()))
                 .sorted(KEY_ORDER)
@@ -108,7 +143,7 @@ public final class Jsonb {
         return text;
     }
 
-    private static void appendString(StringBuilder output, String text) {
+    private static void appendString(TextBuilder output, String text) {
         output.append('"');
         for (int i = 0; i < text.length(); i++) {
             char character = text.charAt(i);

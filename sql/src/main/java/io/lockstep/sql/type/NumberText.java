@@ -1,8 +1,10 @@
 package io.lockstep.sql.type;
 
 import com.google.common.primitives.Longs;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.storage.Decimals;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -34,12 +36,12 @@ final class NumberText {
                     ? Numerics.createNonFiniteError()
                     : TextFormat.createSyntaxError(input, TypeKind.NUMERIC);
         }
-        // Parsing takes quadratic time, so the length is checked first.
         if (text.length() > Numerics.MAX_INTEGER_DIGITS + Numerics.MAX_SCALE + 2) {
             throw Numerics.createOverflowError();
         }
+        WorkMeter.chargeWork(Decimals.estimateWorkUnits(text.length()));
         try {
-            return Numerics.normalize(new BigDecimal(text));
+            return Numerics.normalize(Decimals.parse(text));
         } catch (NumberFormatException _) {
             throw Numerics.createOverflowError();
         }

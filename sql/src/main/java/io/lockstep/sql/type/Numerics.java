@@ -43,10 +43,14 @@ public final class Numerics {
 
     /** Checks the range of {@code value} and makes its scale non-negative. */
     public static BigDecimal normalize(BigDecimal value) {
+        if (value.signum() == 0 && value.scale() < 0) {
+            return BigDecimal.ZERO;
+        }
         if (value.scale() > MAX_SCALE
                 || (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS)) {
             throw createOverflowError();
         }
+        ValueCosts.chargeValue(value, 1);
         return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
     }
 

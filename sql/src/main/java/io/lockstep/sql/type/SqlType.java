@@ -135,6 +135,10 @@ public record SqlType(TypeKind kind, int typmod, boolean isArray) {
         return is(TypeKind.UNKNOWN);
     }
 
+    public boolean hasVariableSize() {
+        return isArray() || kind.length() < 0;
+    }
+
     public boolean isInteger() {
         return is(TypeKind.BIGINT) || is(TypeKind.INTEGER) || is(TypeKind.SMALLINT);
     }

@@ -3,9 +3,11 @@ package io.lockstep.sql.type;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -17,21 +19,27 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** PostgreSQL's text input and output of every type. */
 public final class TextFormat {
     private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{4}(?:-?\\p{XDigit}{4}){7}");
     private static final Pattern BYTEA_TOKEN = Pattern.compile("([^\\\\]+)|\\\\(\\\\)|\\\\([0-3][0-7]{2})?");
 
+    private static final int MAX_UNMETERED_LENGTH = 256;
+    private static final long UNITS_PER_MATCHED_CHARACTER = 30;
+
     private TextFormat() {}
 
     /** Parses {@code text} and applies the typmod of {@code type} as an assignment does. */
     public static Object parse(String text, SqlType type, ZoneId zone) {
+        ValueCosts.chargeValue(text, 0);
         if (type.isArray()) {
             return ArrayText.parse(text, type.elementType(), zone);
         }
         TypeKind kind = type.kind();
+        if (!type.hasVariableSize() || kind == TypeKind.BYTEA) {
+            chargePatternMatch(text);
+        }
         Object value = switch (kind) {
             case SMALLINT, INTEGER, BIGINT, OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
                 NumberText.parseInteger(text, kind);
@@ -45,16 +53,12 @@ public final class TextFormat {
             case INTERVAL -> IntervalFormat.parse(text).toValue();
             case UUID -> parseUuid(text);
             case BYTEA -> parseBytea(text);
-            case JSONB -> Jsonb.format(Jsonb.parse(text));
-            case JSON -> {
-                Jsonb.parse(text);
-                yield text;
-            }
+            case JSONB, JSON -> parseJson(text, kind);
             case INT2VECTOR, OIDVECTOR ->
                 Splitter.on(' ')
                         .omitEmptyStrings()
                         .splitToStream(text)
-                        .map(element -> parse(element, type.elementType(), zone))
+                        .map(element -> ArrayText.parseElement(element, type.elementType(), zone))
                         .toList();
             case VOID -> "";
         };
@@ -65,18 +69,24 @@ public final class TextFormat {
     public static String format(Object value, SqlType type, ZoneId zone) {
         return switch (value) {
             case String text ->
-                type.kind() == TypeKind.BPCHAR && type.typmod() >= 0
-                        ? text + " ".repeat(Math.max(0, type.maxLength() - text.codePointCount(0, text.length())))
-                        : text;
+                type.kind() == TypeKind.BPCHAR && type.typmod() >= 0 ? padText(text, type.maxLength()) : text;
             case Long number -> formatLong(number, type.kind(), zone);
-            case BigDecimal number -> number.toPlainString();
+            case BigDecimal number -> {
+                ValueCosts.chargeValue(number, 0);
+                yield number.toPlainString();
+            }
             case Double number -> NumberText.formatFloatingPoint(number, type.kind());
             case Boolean flag -> flag ? "t" : "f";
             case UUID uuid -> uuid.toString();
-            case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
+            case byte[] bytes -> formatHex("\\x", bytes);
             case List<?> elements when type.isArray() -> ArrayText.format(elements, type.elementType(), zone);
             case List<?> fields when type.is(TypeKind.INTERVAL) -> IntervalFormat.format(Interval.fromValue(fields));
-            case List<?> vector -> vector.stream().map(String::valueOf).collect(Collectors.joining(" "));
+            case List<?> vector -> {
+                TextBuilder output = new TextBuilder();
+                vector.forEach(element ->
+                        output.append(output.length() == 0 ? "" : " ").append(String.valueOf(element)));
+                yield output.build();
+            }
             default -> throw new IllegalArgumentException("not a value of type " + type + ": " + value.getClass());
         };
     }
@@ -88,6 +98,34 @@ public final class TextFormat {
         } else {
             output.writeBytes(format(value, type, zone).getBytes(UTF_8));
         }
+    }
+
+    /** Returns {@code prefix} followed by two hexadecimal digits for each of {@code bytes}. */
+    public static String formatHex(String prefix, byte[] bytes) {
+        WorkMeter.chargeTemporaryMemory(4L * bytes.length);
+        return prefix + HexFormat.of().formatHex(bytes);
+    }
+
+    private static String padText(String text, int length) {
+        if (length > MAX_UNMETERED_LENGTH) {
+            WorkMeter.chargeMemory(3L * length);
+        }
+        return text + " ".repeat(Math.max(0, length - text.codePointCount(0, text.length())));
+    }
+
+    private static void chargePatternMatch(String text) {
+        if (text.length() > MAX_UNMETERED_LENGTH) {
+            WorkMeter.chargeWork(UNITS_PER_MATCHED_CHARACTER * text.length());
+        }
+    }
+
+    private static String parseJson(String text, TypeKind kind) {
+        WorkMeter meter = WorkMeter.getCurrent();
+        long previousBytes = meter.getAllocatedBytes();
+        JsonNode document = Jsonb.parse(text);
+        String value = kind == TypeKind.JSONB ? Jsonb.format(document) : text;
+        meter.setAllocatedBytes(previousBytes + Values.estimateValueBytes(value));
+        return value;
     }
 
     private static String formatLong(long value, TypeKind kind, ZoneId zone) {

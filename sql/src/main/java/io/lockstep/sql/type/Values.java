@@ -5,13 +5,16 @@ import io.lockstep.sql.SqlState;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Spliterator;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Compares SQL values. The Java class of a value determines its order, so no type is needed. */
 public final class Values {
-    /** The most characters that a function may produce, which bounds the memory of one evaluation. */
+    /** The most characters that a function may produce. */
     public static final int MAX_TEXT_LENGTH = 32 << 20;
+
+    private static final int MIN_INSPECTED_TEXT_LENGTH = 256;
 
     private Values() {}
 
@@ -87,11 +90,32 @@ public final class Values {
             return 24;
         }
         if (value instanceof String text) {
-            return 48L + text.length();
+            return 48L + estimateTextBytes(text);
         }
         if (value instanceof byte[] bytes) {
             return 24L + bytes.length;
         }
-        return value instanceof List<?> elements ? estimateRowBytes(elements.toArray()) : 48;
+        if (value instanceof BigDecimal number) {
+            return 48L + number.precision() + Math.abs((long) number.scale());
+        }
+        long byteCount = 48;
+        if (value instanceof List<?> elements && !(value instanceof Series)) {
+            for (Object element : elements) {
+                byteCount += estimateValueBytes(element);
+            }
+        }
+        return byteCount;
+    }
+
+    private static long estimateTextBytes(String text) {
+        return text.length() < MIN_INSPECTED_TEXT_LENGTH
+                ? text.length()
+                : (long) text.length() * getBytesPerCharacter(text);
+    }
+
+    /** Returns 1 if the JVM stores {@code text} as Latin-1, and otherwise 2. It takes constant time. */
+    public static int getBytesPerCharacter(String text) {
+        // Only for Latin-1 is the number of code points known without a scan.
+        return text.codePoints().spliterator().hasCharacteristics(Spliterator.SIZED) ? 1 : 2;
     }
 }
