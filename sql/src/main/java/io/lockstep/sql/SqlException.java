@@ -2,6 +2,7 @@ package io.lockstep.sql;
 
 import com.google.common.base.Ascii;
 import io.lockstep.runtime.memory.MemoryLimitException;
+import io.lockstep.runtime.memory.MemoryPool;
 import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,11 @@ public final class SqlException extends RuntimeException {
     /** Returns the 0A000 error "{@code construct} is not supported". */
     public static SqlException unsupported(String construct) {
         return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
+    }
+
+    /** Returns the 53200 error for {@code byteCount} bytes that do not fit in {@code pool}. */
+    public static SqlException outOfMemory(MemoryPool pool, long byteCount, String purpose) {
+        return new SqlException(convertFailure(new MemoryLimitException(pool, byteCount, purpose), purpose));
     }
 
     /** Returns the 25000 error for a write under a second shard key value. */

@@ -17,6 +17,37 @@ public final class PackedRows {
         T decodeRow(byte[] bytes, int offset, int length);
     }
 
+    /** The result of {@link #decodeLazily}. */
+    public static final class LazyList<T> extends AbstractList<T> {
+        private final byte[] packed;
+        private final int[] offsetsAndLengths;
+        private final RowDecoder<T> decoder;
+
+        private LazyList(byte[] packed, int[] offsetsAndLengths, RowDecoder<T> decoder) {
+            this.packed = packed;
+            this.offsetsAndLengths = offsetsAndLengths;
+            this.decoder = decoder;
+        }
+
+        public int getEncodedLength(int index) {
+            return offsetsAndLengths[2 * index + 1];
+        }
+
+        public int getPackedLength() {
+            return packed.length;
+        }
+
+        @Override
+        public T get(int index) {
+            return decoder.decodeRow(packed, offsetsAndLengths[2 * index], getEncodedLength(index));
+        }
+
+        @Override
+        public int size() {
+            return offsetsAndLengths.length / 2;
+        }
+    }
+
     private PackedRows() {}
 
     /** Returns a list that decodes a row whenever it is read, which spreads the work over the reader's time slices. */
@@ -26,18 +57,7 @@ public final class PackedRows {
             int length = input.readVarInt();
             builder.add(input.skip(length)).add(length);
         }
-        int[] offsetsAndLengths = builder.build().toArray();
-        return new AbstractList<>() {
-            @Override
-            public T get(int index) {
-                return decoder.decodeRow(packed, offsetsAndLengths[2 * index], offsetsAndLengths[2 * index + 1]);
-            }
-
-            @Override
-            public int size() {
-                return offsetsAndLengths.length / 2;
-            }
-        };
+        return new LazyList<>(packed, builder.build().toArray(), decoder);
     }
 
     public static void append(ByteWriter output, @Nullable Object[] row) {

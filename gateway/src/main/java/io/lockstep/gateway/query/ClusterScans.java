@@ -104,7 +104,7 @@ final class ClusterScans implements ScanProvider {
     @Override
     public RowSource openScan(ScanQuery query) {
         if (query.scan() instanceof Plan.SystemScan scan) {
-            return RowSources.fromFuture(SystemViews.fetchRows(context.session(), scan.name()));
+            return RowSources.openSystemView(context.session(), scan.name());
         }
         if (query.scan() instanceof Plan.TableScan(Table table, var _) && lockedRows.containsKey(table.id())) {
             ScanQuery unlimited = new ScanQuery(

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.query;
 
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.plan.ScanQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,9 @@ final class IndexChooser {
     @Nullable
     IndexAccess chooseIndex(ScanQuery query) {
         if (query != lastQuery) {
-            lastIndex = cache.chooseIndex(cluster.metadata(), query, cutNumber);
+            lastIndex = WorkMeter.getCurrent().isInComputation()
+                    ? ClusterScans.chooseIndex(cluster.metadata(), query, cutNumber)
+                    : cache.chooseIndex(cluster.metadata(), query, cutNumber);
             lastQuery = query;
         }
         return lastIndex;

@@ -10,11 +10,13 @@ import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.PageRequestSlot;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.executor.WideRowMemory;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.storage.KeyCodec;
@@ -58,7 +60,8 @@ final class IndexRowSource implements RowSource {
         this.session = context.session();
         this.access = access;
         this.cut = cut;
-        this.read = access.prepareStoredRowRead(session.lane().views());
+        this.read = WorkMeter.callOnLoop(
+                () -> access.prepareStoredRowRead(session.lane().views()));
         this.portableContext = access.captureContext(context);
         this.rowLimitPerRange = !access.isFilterPushed() || access.path().needsSort()
                 ? ReadRequest.NO_LIMIT
@@ -106,7 +109,7 @@ final class IndexRowSource implements RowSource {
             return;
         }
         List<Object[]> rows = PackedRows.decodeLazily(heldRows.toByteArray(), RowCodec::decode);
-        heldRows.reset();
+        heldRows.resetAndTrim(WideRowMemory.MAX_NARROW_ROW_BYTES);
         heldPageCount = 0;
         request.deliverPage(new RowPage(rows, cursors.isEmpty()));
     }

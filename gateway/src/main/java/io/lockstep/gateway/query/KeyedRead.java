@@ -106,7 +106,7 @@ final class KeyedRead {
                 return name.startsWith(RESULT_PREFIX)
                         ? RowSource.of(results.get(Integer.parseInt(name.substring(RESULT_PREFIX.length())))
                                 .decodeRows())
-                        : RowSources.fromFuture(SystemViews.fetchRows(context.session(), name));
+                        : RowSources.openSystemView(context.session(), name);
             });
         });
     }

@@ -3,6 +3,7 @@ package io.lockstep.gateway.query;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -56,7 +57,8 @@ public final class RowSources {
                 .whenComplete((_, _) -> source.close());
     }
 
-    static RowSource fromFuture(CompletableFuture<List<Object[]>> rows) {
+    static RowSource openSystemView(Session session, String name) {
+        CompletableFuture<List<Object[]>> rows = WorkMeter.callOnLoop(() -> SystemViews.fetchRows(session, name));
         return new Adapter(
                 (onPage, onError) -> Futures.addCallback(rows, failure -> {
                     if (failure == null) {

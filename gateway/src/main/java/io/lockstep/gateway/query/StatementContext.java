@@ -2,6 +2,7 @@ package io.lockstep.gateway.query;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.EvaluationContext;
@@ -29,6 +30,11 @@ public final class StatementContext implements EvaluationContext {
     private final Object[] parameters;
     private @Nullable List<Call> calls;
     private int callCount;
+    private boolean isCostly;
+
+    // Copies for computations, which must not read the session.
+    private @Nullable Long transactionTimestamp;
+    private @Nullable ZoneId timeZone;
 
     public StatementContext(Session session, Object[] parameters) {
         this.session = session;
@@ -50,12 +56,18 @@ public final class StatementContext implements EvaluationContext {
 
     @Override
     public long getTransactionTimestamp() {
-        return session.transaction().getTimestamp();
+        if (transactionTimestamp == null) {
+            transactionTimestamp =
+                    WorkMeter.callOnLoop(() -> session.transaction().getTimestamp());
+        }
+        return transactionTimestamp;
     }
 
     @Override
     public RandomGenerator getRandom() {
-        return session.lane().loop().random();
+        return WorkMeter.getCurrent().isInComputation()
+                ? getSecretRandom()
+                : session.lane().loop().random();
     }
 
     @Override
@@ -65,11 +77,36 @@ public final class StatementContext implements EvaluationContext {
 
     @Override
     public ZoneId getTimeZone() {
-        return session.settings().timeZone();
+        if (!WorkMeter.getCurrent().isInComputation()) {
+            return session.settings().timeZone();
+        }
+        if (timeZone == null) {
+            timeZone = WorkMeter.callOnLoop(() -> session.settings().timeZone());
+        }
+        return timeZone;
+    }
+
+    @Override
+    public void prepareReevaluation() {
+        if (callCount > 0) {
+            isCostly = true;
+            throw new SqlException(RESTART);
+        }
+    }
+
+    @Override
+    public boolean isCostly() {
+        return isCostly;
     }
 
     @Override
     public @Nullable Object callSessionFunction(String name, Object[] arguments) {
+        return WorkMeter.callOnLoop(() -> callOnSession(name, arguments));
+    }
+
+    private @Nullable Object callOnSession(String name, Object[] arguments) {
+        // The function may be set_config.
+        timeZone = null;
         SideEffectFunctions.Implementation function = SideEffectFunctions.find(name);
         if (function == null) {
             return InformationFunctions.call(session, name, arguments);

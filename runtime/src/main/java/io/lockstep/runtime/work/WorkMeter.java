@@ -69,6 +69,22 @@ public final class WorkMeter {
         getCurrent().allocatedBytes -= byteCount;
     }
 
+    /** Runs {@code work} within a budget, and returns its result, or null if it was interrupted. */
+    public static <T> @Nullable T tryWithinBudget(Supplier<T> work) {
+        WorkMeter meter = getCurrent();
+        long previousLimit = meter.startBudget();
+        try {
+            return work.get();
+        } catch (WorkInterruption interruption) {
+            if (previousLimit != UNLIMITED) {
+                throw interruption;
+            }
+            return null;
+        } finally {
+            meter.endBudget(previousLimit);
+        }
+    }
+
     /** Runs {@code call}, which uses state of the event loop, on that loop and without interruption. */
     public static <T extends @Nullable Object> T callOnLoop(Supplier<T> call) {
         WorkMeter meter = getCurrent();

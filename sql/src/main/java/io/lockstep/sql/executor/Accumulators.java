@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.function.ArithmeticOperators;
@@ -8,6 +9,7 @@ import io.lockstep.sql.type.Jsonb;
 import io.lockstep.sql.type.Numerics;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -47,6 +49,7 @@ final class Accumulators {
     private static final class Extreme implements Accumulator {
         private final ComparisonOperator replacementCondition;
         private @Nullable Object extreme;
+        private long maxValueBytes;
 
         Extreme(ComparisonOperator replacementCondition) {
             this.replacementCondition = replacementCondition;
@@ -57,6 +60,11 @@ final class Accumulators {
             if (row[column] != null
                     && (extreme == null || replacementCondition.matches(Values.compare(row[column], extreme)))) {
                 extreme = row[column];
+                if (!ValueCosts.isSmall(extreme)) {
+                    long previousBytes = maxValueBytes;
+                    maxValueBytes = Math.max(previousBytes, Values.estimateValueBytes(extreme));
+                    return maxValueBytes - previousBytes;
+                }
             }
             return 0;
         }
@@ -75,6 +83,7 @@ final class Accumulators {
         private long integerTotal;
 
         private @Nullable Object total;
+        private boolean isLarge;
 
         Sum(boolean isAverage, TypeKind resultKind) {
             this.isAverage = isAverage;
@@ -95,7 +104,11 @@ final class Accumulators {
                 addToTotal(value);
             }
             count += value == null ? 0 : 1;
-            return 0;
+            if (isLarge || !(value instanceof BigDecimal) || ValueCosts.isSmall(value)) {
+                return 0;
+            }
+            isLarge = true;
+            return Numerics.MAX_INTEGER_DIGITS / 2;
         }
 
         private void addToTotal(Object value) {
@@ -127,6 +140,7 @@ final class Accumulators {
                         ? Interval.fromValue(sum).divide((double) count).toValue()
                         : sum;
             }
+            ValueCosts.chargeValue(total, 0);
             BigDecimal sum = BigDecimal.valueOf(integerTotal).add(total == null ? BigDecimal.ZERO : (BigDecimal) total);
             if (resultKind != TypeKind.BIGINT) {
                 return isAverage ? Numerics.divide(sum, BigDecimal.valueOf(count)) : Numerics.normalize(sum);
@@ -153,7 +167,11 @@ final class Accumulators {
 
         @Override
         public @Nullable Object getResult() {
-            return text == null ? null : text.toString();
+            if (text == null) {
+                return null;
+            }
+            WorkMeter.chargeMemory(2L * text.length());
+            return text.toString();
         }
     }
 

@@ -58,7 +58,9 @@ final class AggregateOperator implements Operator {
             return overflowOutput.nextRow();
         }
         task.chargeWork();
-        return groups.getGroup(outputIndex++).computeResult();
+        Object[] row = task.admitComputedRow(groups.getGroup(outputIndex).computeResult());
+        outputIndex++;
+        return row;
     }
 
     private void consumeInput() {
@@ -95,9 +97,10 @@ final class AggregateOperator implements Operator {
         }
         if (overflow == null) {
             // The table holds the key values and their encoding.
-            if (groupMemory.tryGrow(2 * Values.estimateRowBytes(Arrays.copyOf(row, definition.keyCount()))
-                    + GROUP_OVERHEAD_BYTES
-                    + (long) ACCUMULATOR_BYTES * definition.slots().size())) {
+            if (!resultMemory.exceedsPool()
+                    && groupMemory.tryGrow(2 * Values.estimateRowBytes(Arrays.copyOf(row, definition.keyCount()))
+                            + GROUP_OVERHEAD_BYTES
+                            + (long) ACCUMULATOR_BYTES * definition.slots().size())) {
                 return groups.addGroup(row);
             }
             overflow = new SpillPartitions(task, depth);

@@ -13,7 +13,23 @@ import java.util.concurrent.Executor;
  * @param sliceWorkUnits the row operations of one slice
  */
 public record ExecutionResources(
-        EventLoop loop, Disk disk, MemoryPool memory, TuningConfig tuning, Executor sliceExecutor, int sliceWorkUnits) {
+        EventLoop loop,
+        Disk disk,
+        MemoryPool memory,
+        WideRowMemory wideRows,
+        TuningConfig tuning,
+        Executor sliceExecutor,
+        int sliceWorkUnits) {
+    /** Creates resources for a caller that limits by itself how many executions over wide rows run at a time. */
+    public ExecutionResources(
+            EventLoop loop,
+            Disk disk,
+            MemoryPool memory,
+            TuningConfig tuning,
+            Executor sliceExecutor,
+            int sliceWorkUnits) {
+        this(loop, disk, memory, WideRowMemory.createUnshared(loop), tuning, sliceExecutor, sliceWorkUnits);
+    }
 
     public ExecutionResources(EventLoop loop, Disk disk, MemoryPool memory, TuningConfig tuning) {
         this(loop, disk, memory, tuning, loop, tuning.executorSliceWorkUnits());

@@ -1,10 +1,16 @@
 package io.lockstep.sql.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.runtime.TuningConfig;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.type.ValueCosts;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +18,27 @@ import org.jspecify.annotations.Nullable;
 /** The scheduling state and resources that the operators of one execution share. */
 final class ExecutionTask {
 
+    /** A slice off the loop is longer, which amortizes the two thread switches. */
+    private static final int OFF_LOOP_SLICE_FACTOR = 8;
+
+    /** More than the budget of one row, so that a slice always gets past its first row. */
+    private static final long MAX_SLICE_METER_UNITS = 2 * WorkMeter.BUDGET_UNITS;
+
+    private static final long EXCESS_GRANT_BYTES = 256 << 10;
+
     private final EvaluationContext context;
     private final ExecutionResources resources;
     private final Runnable onResume;
     private final SpillFile spillFile;
-    private int remainingWorkUnits;
+    private WorkMeter meter = WorkMeter.getCurrent();
+    private long remainingWorkUnits;
+    private long sliceEndMeterUnits;
+    private long excessBytes;
+    private long coveredExcessBytes;
+
+    /** While a slice runs off the loop, what the loop has to do to the operators afterwards; otherwise null. */
+    private @Nullable List<Runnable> deferredEvents;
+
     private @Nullable SqlError failure;
 
     ExecutionTask(EvaluationContext context, ExecutionResources resources, Runnable onResume) {
@@ -39,14 +61,83 @@ final class ExecutionTask {
     }
 
     OperatorMemory createReservation() {
-        return new OperatorMemory(resources.memory());
+        return new OperatorMemory(this, resources.memory());
     }
 
     void startSlice() {
         if (failure != null) {
             throw new SqlException(failure);
         }
-        remainingWorkUnits = resources.sliceWorkUnits();
+        meter = WorkMeter.getCurrent();
+        remainingWorkUnits = (long) resources.sliceWorkUnits() * (meter.isInComputation() ? OFF_LOOP_SLICE_FACTOR : 1);
+        sliceEndMeterUnits = meter.isInComputation() ? Long.MAX_VALUE : meter.getTotalUnits() + MAX_SLICE_METER_UNITS;
+    }
+
+    /** Hands the operators to another thread, until {@link #applyDeferredEvents}. */
+    void deferEvents() {
+        deferredEvents = new ArrayList<>();
+    }
+
+    void applyDeferredEvents() {
+        List<Runnable> events = requireNonNull(deferredEvents);
+        deferredEvents = null;
+        events.forEach(this::applyEvent);
+    }
+
+    /** Runs {@code event}, which changes an operator, as soon as no slice is running, and then schedules a slice. */
+    void applyEvent(Runnable event) {
+        if (deferredEvents != null) {
+            deferredEvents.add(event);
+        } else {
+            event.run();
+            onResume.run();
+        }
+    }
+
+    /** Charges {@code row} and returns it, or suspends until there is memory for it. The caller then computes it again. */
+    Object[] admitComputedRow(Object[] row) {
+        long rowBytes = ValueCosts.chargeRow(row);
+        if (!tryAdmitRow(rowBytes)) {
+            context.prepareReevaluation();
+            throw awaitAdmission(rowBytes);
+        }
+        return row;
+    }
+
+    /** Accounts for a row that has already arrived. Waiting would hold it uncounted, so this fails if it does not fit. */
+    void admitReceivedRow(long rowBytes) {
+        if (!tryAdmitRow(rowBytes)) {
+            throw WorkMeter.callOnLoop(resources.wideRows()::isWaiting)
+                    ? awaitAdmission(rowBytes)
+                    : resources.wideRows().createExhaustedError(rowBytes);
+        }
+    }
+
+    private boolean tryAdmitRow(long rowBytes) {
+        return rowBytes <= WideRowMemory.MAX_NARROW_ROW_BYTES
+                || WorkMeter.callOnLoop(() -> resources.wideRows().tryAdmitRow(rowBytes));
+    }
+
+    private Suspension awaitAdmission(long rowBytes) {
+        WorkMeter.runOnLoop(() -> resources.wideRows().awaitAdmission(rowBytes, this::resume, this::fail));
+        return new Suspension();
+    }
+
+    /** Counts memory of an operator beyond the pool of the operators. */
+    boolean tryAddExcess(long byteCount) {
+        if (excessBytes + byteCount > coveredExcessBytes) {
+            long totalBytes = excessBytes + Math.max(byteCount, EXCESS_GRANT_BYTES);
+            if (!WorkMeter.callOnLoop(() -> resources.wideRows().tryCoverExcess(totalBytes))) {
+                return false;
+            }
+            coveredExcessBytes = totalBytes;
+        }
+        excessBytes += byteCount;
+        return true;
+    }
+
+    void removeExcess(long byteCount) {
+        excessBytes -= byteCount;
     }
 
     void chargeWork() {
@@ -58,38 +149,36 @@ final class ExecutionTask {
         if (spillFile.isCongested()) {
             throw new Suspension();
         }
-        if (remainingWorkUnits <= 0) {
-            resume();
+        // If uninterruptible work has exceeded the previous row's budget, this moves the execution off the loop.
+        meter.addUnits(0);
+        meter.startStep();
+        if (remainingWorkUnits <= 0 || meter.getTotalUnits() > sliceEndMeterUnits) {
+            WorkMeter.runOnLoop(this::resume);
             throw new Suspension();
         }
         remainingWorkUnits -= workUnits;
     }
 
     /** Schedules another slice. */
-    void resume() {
-        onResume.run();
+    private void resume() {
+        applyEvent(() -> {});
     }
 
     void fail(SqlError error) {
-        if (failure == null) {
-            failure = error;
-        }
-        resume();
+        applyEvent(() -> failure = failure == null ? error : failure);
     }
 
     /** Runs {@code work} off the loop, and then {@code onSuccess} and another slice. */
     <T> void runBlocking(Callable<T> work, Consumer<T> onSuccess) {
-        resources
+        WorkMeter.runOnLoop(() -> resources
                 .loop()
                 .runBlocking(
                         work,
-                        result -> {
-                            onSuccess.accept(result);
-                            resume();
-                        },
+                        result -> applyEvent(() -> onSuccess.accept(result)),
                         cause -> fail(
                                 cause instanceof SqlException e
                                         ? e.error()
-                                        : new SqlError(SqlState.IO_ERROR, "could not use a temporary file: " + cause)));
+                                        : new SqlError(
+                                                SqlState.IO_ERROR, "could not use a temporary file: " + cause))));
     }
 }

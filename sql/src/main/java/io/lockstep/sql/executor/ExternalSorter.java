@@ -2,30 +2,35 @@ package io.lockstep.sql.executor;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.RowCodec;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts rows by key bytes, merging sorted runs from disk if they exceed memory. Add all rows, then read them. */
 final class ExternalSorter implements Operator {
 
     private static final int ENTRY_OVERHEAD_BYTES = 64;
+    private static final long MAX_INLINE_KEY_BYTES = 1 << 20;
     private static final Comparator<Entry> ORDER = (left, right) -> Arrays.compareUnsigned(left.key(), right.key());
 
     private final ExecutionTask task;
     private final int maxInlineRows;
     private final OperatorMemory memory;
     private final long rowLimit;
-    private final PriorityQueue<RunHead> heads = new PriorityQueue<>(Comparator.comparing(RunHead::entry, ORDER));
-    private final ArrayDeque<SpillRun> runsWithoutHead = new ArrayDeque<>();
+    private final List<SpillRun> runs = new ArrayList<>();
+    private final OperatorMemory mergeMemory;
     private List<Entry> buffer = new ArrayList<>();
     private BufferState state = BufferState.FILLING;
     private int bufferIndex;
+    private int maxKeyBytes;
+    private @Nullable RunMerger merger;
+
+    /** The output of {@link #merger}, unless that is the last merge. */
+    private @Nullable SpillRun mergedRun;
     /** The largest key that can still be among the first {@code rowLimit}. */
     private byte @Nullable [] cutoffKey;
 
@@ -37,13 +42,12 @@ final class ExternalSorter implements Operator {
 
     private record Entry(byte[] key, byte[] row) {}
 
-    private record RunHead(Entry entry, SpillRun run) {}
-
     /** Creates a sorter whose caller reads at most {@code rowLimit} rows. */
     ExternalSorter(ExecutionTask task, long rowLimit) {
         this.task = task;
         this.maxInlineRows = task.tuning().inlineSortRows();
         this.memory = task.createReservation();
+        this.mergeMemory = task.createReservation();
         this.rowLimit = rowLimit;
     }
 
@@ -56,9 +60,10 @@ final class ExternalSorter implements Operator {
         for (; bufferIndex < buffer.size(); bufferIndex++) {
             task.chargeWork();
             Entry entry = buffer.get(bufferIndex);
-            runsWithoutHead.getLast().appendRow(new Object[] {entry.key(), entry.row()});
+            runs.getLast().appendRecord(entry.key());
+            runs.getLast().appendRecord(entry.row());
         }
-        runsWithoutHead.getLast().finishWriting();
+        runs.getLast().finishWriting();
         releaseBuffer();
         state = BufferState.FILLING;
     }
@@ -71,8 +76,9 @@ final class ExternalSorter implements Operator {
         }
         Entry entry = new Entry(key, RowCodec.encode(row));
         buffer.add(entry);
-        if (!memory.tryGrow(estimateEntryBytes(entry))) {
-            runsWithoutHead.add(new SpillRun(task));
+        maxKeyBytes = Math.max(maxKeyBytes, key.length);
+        if (!memory.tryGrowWithinPool(estimateEntryBytes(entry))) {
+            runs.add(new SpillRun(task));
             sortBuffer();
         } else if (buffer.size() == maxInlineRows && rowLimit <= maxInlineRows / 2) {
             discardRowsBeyondLimit();
@@ -94,33 +100,57 @@ final class ExternalSorter implements Operator {
             sortBuffer();
         }
         awaitSortedBuffer();
-        readRunHeads();
         task.chargeWork();
-        RunHead head = heads.peek();
-        if (bufferIndex < buffer.size() && (head == null || ORDER.compare(buffer.get(bufferIndex), head.entry()) < 0)) {
+        RunMerger finalMerger = mergeExcessRuns();
+        byte[] mergedKey = finalMerger.peekKey();
+        if (bufferIndex < buffer.size()
+                && (mergedKey == null
+                        || Arrays.compareUnsigned(buffer.get(bufferIndex).key(), mergedKey) < 0)) {
+            ValueCosts.chargeEncodedRow(buffer.get(bufferIndex).row().length);
             return RowCodec.decode(buffer.get(bufferIndex++).row());
         }
-        if (head == null) {
-            releaseBuffer();
+        if (mergedKey == null) {
+            close();
             return null;
         }
-        runsWithoutHead.add(heads.remove().run());
-        return RowCodec.decode(head.entry().row());
+        return RowCodec.decode(finalMerger.takeRow());
     }
 
-    private void readRunHeads() {
-        while (!runsWithoutHead.isEmpty()) {
-            Object[] pair = runsWithoutHead.getFirst().nextRow();
-            SpillRun run = runsWithoutHead.removeFirst();
-            if (pair != null) {
-                heads.add(new RunHead(new Entry((byte[]) pair[0], (byte[]) pair[1]), run));
+    /** Merges runs into longer ones until one merger can read all of them, and returns that merger. May suspend. */
+    private RunMerger mergeExcessRuns() {
+        while (true) {
+            if (merger == null) {
+                merger = new RunMerger(takeMergeInputs());
+                mergedRun = runs.isEmpty() ? null : new SpillRun(task);
             }
+            if (mergedRun == null) {
+                return merger;
+            }
+            for (byte[] key = merger.peekKey(); key != null; key = merger.peekKey()) {
+                byte[] row = merger.takeRow();
+                mergedRun.appendRecord(key);
+                mergedRun.appendRecord(row);
+            }
+            mergedRun.finishWriting();
+            runs.add(mergedRun);
+            merger = null;
         }
+    }
+
+    /** Removes as many runs as the memory has room for, with one block and one key each. */
+    private List<SpillRun> takeMergeInputs() {
+        mergeMemory.release();
+        List<SpillRun> inputs = new ArrayList<>();
+        long runBytes = (long) SpillRun.BLOCK_BYTES + maxKeyBytes;
+        while (!runs.isEmpty() && (mergeMemory.tryGrowWithinPool(runBytes) || inputs.size() < 2)) {
+            inputs.add(runs.removeFirst());
+        }
+        return inputs;
     }
 
     private void sortBuffer() {
         List<Entry> entries = buffer;
-        if (entries.size() <= maxInlineRows) {
+        if (entries.size() <= maxInlineRows && (long) entries.size() * maxKeyBytes <= MAX_INLINE_KEY_BYTES) {
             entries.sort(ORDER);
             state = BufferState.SORTED;
         } else {
@@ -152,6 +182,7 @@ final class ExternalSorter implements Operator {
 
     @Override
     public void close() {
+        mergeMemory.release();
         releaseBuffer();
     }
 }

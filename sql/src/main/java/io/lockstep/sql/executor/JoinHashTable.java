@@ -1,6 +1,7 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.nio.ByteBuffer;
@@ -78,6 +79,7 @@ final class JoinHashTable {
 
     /** Decodes the leading columns of the entry's row into {@code output}, from {@code firstColumn} to its end. */
     Object[] decodeRow(int entry, Object[] output, int firstColumn) {
+        ValueCosts.chargeEncodedRow(fields.getInt(entry + ROW_LENGTH_OFFSET));
         int offset = getRowOffset(entry);
         for (int column = firstColumn; column < output.length; column++) {
             output[column] = RowCodec.readValue(entries.array(), offset);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * disk and joins each pair of partitions the same way.
  */
 final class JoinOperator implements Operator {
-    /** A partition that is still too large at this depth is dominated by one key. */
+    /** A partition that is still too large at this depth is dominated by one key, and is joined in blocks. */
     private static final int MAX_DEPTH = 5;
 
     private final ExecutionTask task;
@@ -58,9 +58,6 @@ final class JoinOperator implements Operator {
                 return;
             }
             if (!table.tryAdd(encodeKey(row), RowCodec.encode(row), memory)) {
-                if (depth == MAX_DEPTH || join.keyCount() == 0) {
-                    throw memory.createExhaustedError("the rows of one join key");
-                }
                 partitions = new Partitions(new SpillPartitions(task, depth), new SpillPartitions(task, depth));
                 partitions.right().appendRow(encodeKey(row), row);
             }
@@ -77,15 +74,14 @@ final class JoinOperator implements Operator {
         partitionInput(right, target.right());
         partitionInput(left, target.left());
         return new ConcatOperator(() -> {
-            Operator leftPartition = target.left().pollPartition();
-            return leftPartition == null
-                    ? null
-                    : new JoinOperator(
-                            task,
-                            join,
-                            leftPartition,
-                            requireNonNull(target.right().pollPartition()),
-                            depth + 1);
+            SpillRun leftPartition = target.left().pollPartition();
+            if (leftPartition == null) {
+                return null;
+            }
+            SpillRun rightPartition = requireNonNull(target.right().pollPartition());
+            return depth == MAX_DEPTH || target.right().hasSingleKey()
+                    ? new BlockJoinOperator(task, join, leftPartition, rightPartition)
+                    : new JoinOperator(task, join, leftPartition, rightPartition, depth + 1);
         });
     }
 
@@ -97,7 +93,7 @@ final class JoinOperator implements Operator {
     }
 
     private byte[] encodeKey(Object[] row) {
-        return Rows.encodeKey(row, row.length - join.keyCount(), row.length, keyBuffer);
+        return join.encodeKey(row, keyBuffer);
     }
 
     private void releaseTable() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.type.ValueCosts;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a stream of left rows with a hash table of right rows. */
@@ -12,6 +13,7 @@ final class JoinProbeOperator implements Operator {
     private final JoinDefinition join;
     private final Operator left;
     private final JoinHashTable table;
+    private final UnmatchedRowFilter unmatchedRows;
     private final ByteWriter keyBuffer = new ByteWriter();
     private Object @Nullable [] leftRow;
     private byte[] key = {};
@@ -19,11 +21,27 @@ final class JoinProbeOperator implements Operator {
     private boolean isLeftRowMatched;
     private int unmatchedScanEntry;
 
+    /** Is called once for each left row of an outer join, and returns whether to emit it without a right row. */
+    @FunctionalInterface
+    interface UnmatchedRowFilter {
+        boolean isUnmatched(boolean isMatchedInTable);
+    }
+
     JoinProbeOperator(ExecutionTask task, JoinDefinition join, Operator left, JoinHashTable table) {
+        this(task, join, left, table, isMatchedInTable -> !isMatchedInTable);
+    }
+
+    JoinProbeOperator(
+            ExecutionTask task,
+            JoinDefinition join,
+            Operator left,
+            JoinHashTable table,
+            UnmatchedRowFilter unmatchedRows) {
         this.task = task;
         this.join = join;
         this.left = left;
         this.table = table;
+        this.unmatchedRows = unmatchedRows;
     }
 
     @Override
@@ -35,7 +53,7 @@ final class JoinProbeOperator implements Operator {
                 return match;
             }
             leftRow = null;
-            if (!isLeftRowMatched && join.kind() != Plan.JoinKind.INNER) {
+            if (join.kind() != Plan.JoinKind.INNER && unmatchedRows.isUnmatched(isLeftRowMatched)) {
                 return padLeftRow(row);
             }
         }
@@ -68,6 +86,7 @@ final class JoinProbeOperator implements Operator {
             task.chargeWork();
             int entry = candidateEntry;
             Object[] output = table.decodeRow(entry, padLeftRow(row), join.leftColumnCount());
+            ValueCosts.chargeRow(output);
             boolean isMatch = join.residual().test(output, task.context());
             candidateEntry = table.findNextMatch(key, entry);
             if (isMatch) {

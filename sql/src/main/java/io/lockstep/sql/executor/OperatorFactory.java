@@ -2,6 +2,8 @@ package io.lockstep.sql.executor;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ObjectArrays;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
@@ -14,12 +16,12 @@ import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -67,8 +69,12 @@ final class OperatorFactory {
             case Plan.Distinct node ->
                 createAggregate(new Plan.Aggregate(node.input(), Plans.getColumnReferences(node.input()), List.of()));
             case Plan.UnionAll node -> {
-                Iterator<Plan> inputs = node.inputs().iterator();
-                yield new ConcatOperator(() -> inputs.hasNext() ? createOperator(inputs.next(), rowLimit) : null);
+                Queue<Plan> inputs = new ArrayDeque<>(node.inputs());
+                yield new ConcatOperator(() -> {
+                    Operator input = inputs.isEmpty() ? null : createOperator(inputs.element(), rowLimit);
+                    inputs.poll();
+                    return input;
+                });
             }
             case Plan.Sort node -> addSort(createOperator(node.input()), node.keys(), rowLimit);
             case Plan.Limit node ->
@@ -113,7 +119,7 @@ final class OperatorFactory {
     }
 
     private Operator readSource(RowSource source) {
-        closeActions.add(source::close);
+        closeActions.add(() -> WorkMeter.runOnLoop(source::close));
         return new SourceOperator(task, source);
     }
 
@@ -122,7 +128,7 @@ final class OperatorFactory {
                 node.rows().stream().<Object[]>map(compiler::createEvaluators).toList();
         return new MapOperator(
                 readSource(RowSource.of(compiledRows)),
-                row -> Evaluator.evaluateAll((Evaluator[]) row, Rows.EMPTY, task.context()));
+                row -> task.admitComputedRow(Evaluator.evaluateAll((Evaluator[]) row, Rows.EMPTY, task.context())));
     }
 
     private Operator createJoin(Plan.Join node) {
@@ -163,7 +169,7 @@ final class OperatorFactory {
         if (split == null || partialRows == null) {
             return null;
         }
-        closeActions.add(partialRows::close);
+        closeActions.add(() -> WorkMeter.runOnLoop(partialRows::close));
         return new OperatorFactory(task, _ -> partialRows)
                 .createOperator(split.merge(Plans.scanIntermediateResult(
                         "partial aggregates", split.partial().types())));
@@ -198,18 +204,16 @@ final class OperatorFactory {
 
     private Operator addProjection(Operator input, List<Expression> expressions) {
         Evaluator[] evaluators = compiler.createEvaluators(expressions);
-        return new MapOperator(input, row -> Evaluator.evaluateAll(evaluators, row, task.context()));
+        return new MapOperator(
+                input, row -> task.admitComputedRow(Evaluator.evaluateAll(evaluators, row, task.context())));
     }
 
     private Operator appendColumns(Plan input, List<Expression> expressions) {
         Evaluator[] evaluators = compiler.createEvaluators(expressions);
-        return new MapOperator(createOperator(input), row -> {
-            Object[] output = Arrays.copyOf(row, row.length + evaluators.length);
-            for (int i = 0; i < evaluators.length; i++) {
-                output[row.length + i] = evaluators[i].evaluate(row, task.context());
-            }
-            return output;
-        });
+        return new MapOperator(
+                createOperator(input),
+                row -> task.admitComputedRow(ObjectArrays.concat(
+                        row, Evaluator.evaluateAll(evaluators, row, task.context()), Object.class)));
     }
 
     private Operator addSort(Operator input, List<SortKey> keys, long rowLimit) {

@@ -2,6 +2,11 @@ package io.lockstep.sql.executor;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.EvaluationContext;
@@ -15,17 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a plan. It works only while a page is requested, always calls back from a later task of its loop,
- * and closes itself after the last page or an error.
+ * and closes itself after the last page or an error. Once a row exceeds the budget of the {@link WorkMeter}, all further
+ * slices run as computations off the loop. Sources are still used only on the loop.
  */
 public final class QueryExecution implements RowSource {
-    private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final int MAX_PAGE_BYTES = 256 << 10;
 
     private final Plan plan;
+    private final EventLoop loop;
     private final Executor sliceExecutor;
     private final ExecutionTask task;
     private final OperatorFactory operators;
     private @Nullable Operator root;
     private @Nullable PageRequest request;
+    private List<Object[]> pageRows = new ArrayList<>();
+    private long pageBytes;
+    private @Nullable Cancellable computation;
+    private boolean isCostly;
     private boolean isScheduled;
     private boolean isClosed;
 
@@ -33,6 +44,8 @@ public final class QueryExecution implements RowSource {
 
     public QueryExecution(Plan plan, EvaluationContext context, ScanProvider scans, ExecutionResources resources) {
         this.plan = plan;
+        this.loop = resources.loop();
+        this.isCostly = context.isCostly();
         this.sliceExecutor = resources.sliceExecutor();
         this.task = new ExecutionTask(context, resources, this::scheduleSlice);
         this.operators = new OperatorFactory(task, scans);
@@ -50,6 +63,11 @@ public final class QueryExecution implements RowSource {
     public void close() {
         request = null;
         isClosed = true;
+        if (computation != null) {
+            // Its callback closes the operators.
+            computation.cancel();
+            return;
+        }
         if (root != null) {
             root.close();
         }
@@ -66,19 +84,42 @@ public final class QueryExecution implements RowSource {
 
     private void runSlice() {
         isScheduled = false;
-        PageRequest current = request;
-        if (current == null) {
+        if (request == null || computation != null) {
             return;
         }
         RowPage page;
         try {
-            page = computePage();
+            page = isCostly ? null : WorkMeter.tryWithinBudget(this::computePage);
         } catch (RuntimeException | StackOverflowError e) {
-            close();
-            current.onError().accept(convertFailure(e));
+            fail(e);
             return;
         }
-        if (isClosed || (page.rows().isEmpty() && !page.isLast())) {
+        if (page != null) {
+            deliverPage(page);
+            return;
+        }
+        isCostly = true;
+        task.deferEvents();
+        computation = Computation.start(
+                loop,
+                this::computePage,
+                result -> finishComputation(() -> deliverPage(result)),
+                failure -> finishComputation(() -> fail(failure)));
+    }
+
+    private void finishComputation(Runnable continuation) {
+        computation = null;
+        task.applyDeferredEvents();
+        if (isClosed) {
+            close();
+        } else {
+            continuation.run();
+        }
+    }
+
+    private void deliverPage(RowPage page) {
+        PageRequest current = request;
+        if (current == null || (page.rows().isEmpty() && !page.isLast())) {
             return;
         }
         request = null;
@@ -90,28 +131,43 @@ public final class QueryExecution implements RowSource {
 
     private RowPage computePage() {
         task.startSlice();
+        boolean isLast = false;
+        try {
+            isLast = fillPage();
+        } catch (Suspension _) {
+            // The cause of the suspension schedules the next slice.
+        } catch (WorkInterruption interruption) {
+            task.context().prepareReevaluation();
+            throw interruption;
+        }
+        RowPage page = new RowPage(pageRows, isLast);
+        pageRows = new ArrayList<>();
+        pageBytes = 0;
+        return page;
+    }
+
+    /** Returns whether the result has ended. May suspend. */
+    private boolean fillPage() {
         if (root == null) {
             root = operators.createOperator(plan);
         }
-        List<Object[]> rows = new ArrayList<>();
-        int maxRowCount = task.tuning().executorPageRows();
-        try {
-            for (long byteCount = 0; rows.size() < maxRowCount && byteCount < MAX_PAGE_BYTES; ) {
-                Object[] row = root.nextRow();
-                if (row == null) {
-                    return new RowPage(rows, true);
-                }
-                rows.add(row);
-                byteCount += Values.estimateRowBytes(row);
+        while (pageRows.size() < task.tuning().executorPageRows() && pageBytes < MAX_PAGE_BYTES) {
+            Object[] row = root.nextRow();
+            if (row == null) {
+                return true;
             }
-        } catch (Suspension _) {
-            // The cause of the suspension schedules the next slice.
+            pageRows.add(row);
+            pageBytes += Values.estimateRowBytes(row);
         }
-        return new RowPage(rows, false);
+        return false;
     }
 
     /** An execution changes no shared state, so a defect in it fails the query and not the node. */
-    private static SqlError convertFailure(Throwable cause) {
-        return SqlException.convertFailure(cause, "query execution failed");
+    private void fail(Throwable cause) {
+        PageRequest current = request;
+        close();
+        if (current != null) {
+            current.onError().accept(SqlException.convertFailure(cause, "query execution failed"));
+        }
     }
 }

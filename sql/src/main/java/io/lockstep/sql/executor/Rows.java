@@ -17,7 +17,14 @@ final class Rows {
         for (int i = fromColumn; i < toColumn; i++) {
             KeyCodec.writeValue(buffer, row[i]);
         }
-        return buffer.toByteArray();
+        return takeBytes(buffer);
+    }
+
+    /** Returns the content of {@code buffer}, and empties it without retaining the space of a wide key. */
+    static byte[] takeBytes(ByteWriter buffer) {
+        byte[] bytes = buffer.toByteArray();
+        buffer.resetAndTrim(SpillRun.BLOCK_BYTES);
+        return bytes;
     }
 
     static void writeSortKey(ByteWriter output, Object[] row, List<SortKey> keys) {

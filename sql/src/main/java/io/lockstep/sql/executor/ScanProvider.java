@@ -5,7 +5,10 @@ import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.plan.ScanQuery;
 import org.jspecify.annotations.Nullable;
 
-/** Supplies the stored relations of one execution. */
+/**
+ * Supplies the stored relations of one execution. Opening a source evaluates key ranges, so these methods may run in a
+ * {@link io.lockstep.runtime.work.Computation}, and may be called again after an interruption.
+ */
 public interface ScanProvider {
     /**
      * Opens rows with the ordinals of the stored relation. They may come in any order and include rows that {@code query}

@@ -29,7 +29,7 @@ final class SortOperator implements Operator {
             } else {
                 keyBuffer.reset();
                 Rows.writeSortKey(keyBuffer, row, keys);
-                sorter.addRow(keyBuffer.toByteArray(), row);
+                sorter.addRow(Rows.takeBytes(keyBuffer), row);
             }
         }
         return sorter.nextRow();

@@ -26,7 +26,7 @@ final class SortedArguments {
         Rows.writeSortKey(keyBuffer, row, slot.order());
         Object[] entry = Arrays.copyOfRange(row, slot.firstColumn() - 1, slot.endColumn());
         entry[0] = (long) groupIndex;
-        sorter.addRow(keyBuffer.toByteArray(), entry);
+        sorter.addRow(Rows.takeBytes(keyBuffer), entry);
     }
 
     /** Returns a group index followed by arguments, or null at the end. May suspend. */

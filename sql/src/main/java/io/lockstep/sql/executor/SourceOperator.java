@@ -1,5 +1,7 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +29,25 @@ final class SourceOperator implements Operator {
                 throw new Suspension();
             }
             isFetchPending = true;
-            source.fetch(this::onPage, task::fail);
+            WorkMeter.runOnLoop(() -> source.fetch(nextPage -> task.applyEvent(() -> setPage(nextPage)), task::fail));
         }
-        return page.rows().get(rowIndex++);
+        Object[] row = page.decodeRow(rowIndex);
+        task.admitReceivedRow(ValueCosts.chargeRow(row));
+        if (++rowIndex == page.rows().size()) {
+            page = new RowPage(List.of(), page.isLast());
+            rowIndex = 0;
+        }
+        return row;
     }
 
-    private void onPage(RowPage nextPage) {
+    private void setPage(RowPage nextPage) {
         page = nextPage;
         rowIndex = 0;
         isFetchPending = false;
-        task.resume();
     }
 
     @Override
     public void close() {
-        source.close();
+        WorkMeter.runOnLoop(source::close);
     }
 }

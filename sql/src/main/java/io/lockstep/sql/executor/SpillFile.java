@@ -1,6 +1,7 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.DiskFile;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.io.IOException;
@@ -15,6 +16,10 @@ import org.slf4j.LoggerFactory;
 final class SpillFile {
     private static final Logger LOG = LoggerFactory.getLogger(SpillFile.class);
     private static final int MAX_PENDING_WRITES = 16;
+    private static final long MAX_PENDING_BYTES = 1 << 20;
+    /** Each thread keeps a native buffer of the size of its largest transfer. */
+    private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
     /** Spilling must not take the last disk space from the log. */
     private static final long MIN_USABLE_BYTES = 512L << 20;
 
@@ -22,6 +27,8 @@ final class SpillFile {
     private final ExecutionResources resources;
     private long sizeBytes;
     private int pendingWriteCount;
+    private long pendingBytes;
+    private long fileId;
     private boolean isCloseRequested;
     // Only blocking work uses these two, under this object's lock.
     private @Nullable DiskFile file;
@@ -36,14 +43,17 @@ final class SpillFile {
     }
 
     boolean isCongested() {
-        return pendingWriteCount >= MAX_PENDING_WRITES;
+        return pendingWriteCount >= MAX_PENDING_WRITES || pendingBytes >= MAX_PENDING_BYTES;
     }
 
     Block appendBlock(byte[] bytes) {
         Block block = new Block(sizeBytes, bytes.length);
-        long fileId = resources.loop().random().nextLong();
+        if (sizeBytes == 0) {
+            fileId = WorkMeter.callOnLoop(() -> resources.loop().random().nextLong());
+        }
         sizeBytes += bytes.length;
         pendingWriteCount++;
+        pendingBytes += bytes.length;
         task.runBlocking(
                 () -> {
                     if (resources.disk().usableBytes() < MIN_USABLE_BYTES) {
@@ -52,10 +62,15 @@ final class SpillFile {
                                 "cannot extend a temporary file: less than " + MIN_USABLE_BYTES
                                         + " bytes of disk space are left");
                     }
-                    openFile(fileId).write(block.position(), ByteBuffer.wrap(bytes));
+                    for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
+                        openFile().write(block.position() + offset, wrapPart(bytes, offset));
+                    }
                     return block;
                 },
-                _ -> pendingWriteCount--);
+                _ -> {
+                    pendingWriteCount--;
+                    pendingBytes -= block.length();
+                });
         return block;
     }
 
@@ -67,7 +82,9 @@ final class SpillFile {
         task.runBlocking(
                 () -> {
                     byte[] bytes = new byte[block.length()];
-                    getFile().read(block.position(), ByteBuffer.wrap(bytes));
+                    for (int offset = 0; offset < bytes.length; offset += MAX_TRANSFER_BYTES) {
+                        getFile().read(block.position() + offset, wrapPart(bytes, offset));
+                    }
                     return bytes;
                 },
                 onBytes);
@@ -88,7 +105,11 @@ final class SpillFile {
         }
     }
 
-    private synchronized DiskFile openFile(long fileId) throws IOException {
+    private static ByteBuffer wrapPart(byte[] bytes, int offset) {
+        return ByteBuffer.wrap(bytes).slice(offset, Math.min(MAX_TRANSFER_BYTES, bytes.length - offset));
+    }
+
+    private synchronized DiskFile openFile() throws IOException {
         if (file == null && !isClosed) {
             String path = "spill/" + Long.toHexString(fileId);
             file = resources.disk().open(path);

@@ -13,6 +13,8 @@ final class SpillPartitions {
 
     private final List<SpillRun> runs;
     private final int depth;
+    private long previousHash;
+    private long hashChangeCount;
 
     SpillPartitions(ExecutionTask task, int depth) {
         this.runs = Stream.generate(() -> new SpillRun(task))
@@ -22,8 +24,16 @@ final class SpillPartitions {
     }
 
     void appendRow(byte[] key, Object[] row) {
-        runs.get((int) Long.rotateLeft(KeyCodec.hash(key), (depth + 1) * PARTITION_BITS) & (runs.size() - 1))
+        long hash = KeyCodec.hash(key);
+        hashChangeCount += hash == previousHash ? 0 : 1;
+        previousHash = hash;
+        runs.get((int) Long.rotateLeft(hash, (depth + 1) * PARTITION_BITS) & (runs.size() - 1))
                 .appendRow(row);
+    }
+
+    /** Returns whether all rows have the same hash, so that splitting them again would not help. */
+    boolean hasSingleKey() {
+        return hashChangeCount <= 1;
     }
 
     void finishWriting() {

@@ -49,8 +49,8 @@ final class SubqueryEvaluator implements Evaluator {
         if (running == null && !Arrays.deepEquals(outerValues, currentArguments)) {
             task.chargeWork(START_WORK_UNITS);
             memory.release();
-            currentArguments = outerValues;
             running = operators.createOperator(bindOuterValues(subquery.plan(), outerValues));
+            currentArguments = outerValues;
         }
         if (running != null) {
             result = computeResult(running);

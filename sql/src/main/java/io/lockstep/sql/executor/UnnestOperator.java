@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import io.lockstep.sql.type.ValueCosts;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,9 @@ final class UnnestOperator implements Operator {
             elementIndex = 0;
         }
         Object[] output = Arrays.copyOf(inputRow, inputRow.length + 1);
-        output[inputRow.length - 1] = elements.get(elementIndex++);
-        output[inputRow.length] = (long) elementIndex;
+        output[inputRow.length - 1] = elements.get(elementIndex);
+        ValueCosts.chargeRow(output);
+        output[inputRow.length] = (long) ++elementIndex;
         return output;
     }
 

@@ -1,6 +1,5 @@
 package io.lockstep.sql.function;
 
-import com.google.common.collect.Lists;
 import io.lockstep.sql.type.Series;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
@@ -84,13 +83,12 @@ final class ArrayFunctions {
                             return null;
                         }
                         Object nullText = values.length > 2 ? values[2] : null;
-                        return TextFunctions.joinNonNull(
-                                Lists.<Object, @Nullable Object>transform(
-                                        Collections.unmodifiableList((List<?>) values[0]),
-                                        element -> element == null
+                        Stream<Object> parts = ((List<?>) values[0])
+                                .stream()
+                                        .map(element -> element == null
                                                 ? nullText
-                                                : TextFormat.format(element, elementType, context.getTimeZone())),
-                                (String) values[1]);
+                                                : TextFormat.format(element, elementType, context.getTimeZone()));
+                        return TextFunctions.joinNonNull(parts.iterator(), (String) values[1]);
                     });
         }
     }

@@ -35,6 +35,14 @@ public interface EvaluationContext {
         return ZoneOffset.UTC;
     }
 
+    /** Is called before an interrupted evaluation is repeated. Throws if that would repeat a side effect. */
+    default void prepareReevaluation() {}
+
+    /** Returns whether evaluation is known to be too costly for an event loop. */
+    default boolean isCostly() {
+        return false;
+    }
+
     /** Evaluates a function of {@code SessionFunctions}, which needs the session or the catalog. */
     default @Nullable Object callSessionFunction(String name, Object[] arguments) {
         throw SqlException.unsupported("function " + name + " in this context");

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.IntPredicate;
@@ -76,9 +77,10 @@ final class TextFunctions {
             Values.checkLength((long) left.length() + right.length());
             return left + right;
         });
-        functions.addUnary("concat(text[]): text", (List<?> parts) -> joinNonNull(parts, ""));
+        functions.addUnary("concat(text[]): text", (List<?> parts) -> joinNonNull(parts.iterator(), ""));
         functions.addBinary(
-                "concat_ws(text, text[]): text", (String separator, List<?> parts) -> joinNonNull(parts, separator));
+                "concat_ws(text, text[]): text",
+                (String separator, List<?> parts) -> joinNonNull(parts.iterator(), separator));
         functions.addBinary("format(text, text[]): text", TextFunctions::formatArguments);
         functions.addBinary("repeat(text, int4): text", (String text, Long count) -> {
             Values.checkLength(text.length() * count);
@@ -130,13 +132,13 @@ final class TextFunctions {
                 values -> padText((String) values[0], (Long) values[1], (String) values[2], padsStart));
     }
 
-    static String joinNonNull(List<?> parts, String separator) {
+    static String joinNonNull(Iterator<?> parts, String separator) {
         TextBuilder output = new TextBuilder();
         String prefix = "";
-        for (Object part : parts) {
-            if (part != null) {
-                Values.checkLength(output.length() + prefix.length() + ((String) part).length());
-                output.append(prefix).append((String) part);
+        while (parts.hasNext()) {
+            if (parts.next() instanceof String part) {
+                Values.checkLength(output.length() + prefix.length() + part.length());
+                output.append(prefix).append(part);
                 prefix = separator;
             }
         }

@@ -88,18 +88,23 @@ public final class ValueCosts {
         WorkMeter.chargeMemory((long) BYTES_PER_SORTED_ELEMENT * elementCount);
     }
 
-    /** Charges the encoding of {@code row}, and ensures that the current computation has the memory for it. */
-    public static void chargeRow(@Nullable Object[] row) {
-        for (int index = 0; index < row.length; index++) {
-            if (!isSmall(row[index])) {
-                WorkMeter meter = WorkMeter.getCurrent();
-                long previousBytes = meter.getAllocatedBytes();
-                for (; index < row.length; index++) {
-                    chargeValue(row[index], ROW_COPY_COUNT);
-                }
-                meter.setAllocatedBytes(previousBytes);
+    /**
+     * Charges the encoding of {@code row}, and ensures that the current computation has the memory for it.
+     *
+     * @return the size of the values that are not small
+     */
+    public static long chargeRow(@Nullable Object[] row) {
+        long byteCount = 0;
+        for (Object value : row) {
+            if (!isSmall(value)) {
+                chargeValue(value, 0);
+                byteCount += Values.estimateValueBytes(value);
             }
         }
+        if (byteCount > 0) {
+            WorkMeter.chargeTemporaryMemory(ROW_COPY_COUNT * byteCount);
+        }
+        return byteCount;
     }
 
     /** Like {@link #chargeRow}, for a row of {@code byteCount} bytes that is about to be decoded. */

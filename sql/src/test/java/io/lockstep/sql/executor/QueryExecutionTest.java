@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -76,8 +77,16 @@ class QueryExecutionTest {
     @ParameterizedTest
     @EnumSource
     void joinsInMemoryAndOnDisk(Plan.JoinKind kind) {
-        List<Object[]> left = generateRows(3000, 4000);
-        List<Object[]> right = generateRows(8000, 4000);
+        assertJoinRows(kind, generateRows(3000, 4000), generateRows(8000, 4000));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void joinsKeysWhoseRowsExceedMemory(Plan.JoinKind kind) {
+        assertJoinRows(kind, generateRows(100, 3), generateRows(3000, 2));
+    }
+
+    private void assertJoinRows(Plan.JoinKind kind, List<Object[]> left, List<Object[]> right) {
         Expression residual =
                 new Expression.Comparison(ComparisonOperator.LESS, VALUE, new Expression.Column(3, SqlType.INTEGER));
         BiPredicate<Object[], Object[]> matches =
@@ -154,11 +163,28 @@ class QueryExecutionTest {
     }
 
     @Test
-    void failsIfOneJoinKeyExceedsMemory() {
-        Plan scan = createScan(generateRows(5000, 1));
-        Plan join = new Plan.Join(Plan.JoinKind.INNER, scan, scan, List.of(KEY), List.of(KEY), Expressions.TRUE);
+    void sortsJoinsAndGroupsByValuesThatEachExceedMemory() {
+        Expression digits = new Expression.Cast(KEY, SqlType.TEXT, true);
+        Expression wideText =
+                new Expression.Call("repeat(text,int4)", List.of(digits, createBigint(300_000)), SqlType.TEXT);
+        Expression text = new Expression.Column(0, SqlType.TEXT);
+        List<Object[]> rows = LongStream.range(0, 20)
+                .mapToObj(index -> new Object[] {index * 7 % 10, 0L})
+                .toList();
+        Plan wideRows = new Plan.Project(createScan(rows), List.of(wideText, KEY));
+        Plan join =
+                new Plan.Join(Plan.JoinKind.INNER, wideRows, wideRows, List.of(text), List.of(text), Expressions.TRUE);
+        Plan groups = new Plan.Aggregate(
+                join,
+                List.of(text),
+                List.of(new AggregateCall(
+                        AggregateFunction.SUM, List.of(VALUE), false, Expressions.TRUE, List.of(), SqlType.BIGINT)));
+        Plan sums = new Plan.Project(new Plan.Sort(groups, List.of(SortKey.ascending(0))), List.of(VALUE));
 
-        assertThatThrownBy(() -> executePlan(join, SMALL_MEMORY_BYTES)).hasMessageContaining("out of query memory");
+        assertThat(executePlan(sums, SMALL_MEMORY_BYTES))
+                .isEqualTo(LongStream.range(0, 10)
+                        .mapToObj(key -> formatRow(4 * key))
+                        .toList());
     }
 
     @Test
