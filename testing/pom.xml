@@ -100,4 +100,48 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Reports which methods of the gateway the selected simulations reach, in target/site/jacoco-aggregate. -->
+    <profile>
+      <id>coverage</id>
+      <dependencies>
+        <!-- The report covers only direct dependencies. -->
+        <dependency>
+          <groupId>io.lockstep</groupId>
+          <artifactId>lockstep-gateway</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.16</version>
+            <configuration>
+              <append>false</append>
+              <includes>
+                <include>io/lockstep/gateway/**</include>
+              </includes>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>prepare-agent</goal>
+                </goals>
+              </execution>
+              <execution>
+                <id>report</id>
+                <phase>test</phase>
+                <goals>
+                  <goal>report-aggregate</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
