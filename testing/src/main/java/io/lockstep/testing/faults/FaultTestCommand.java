@@ -52,10 +52,10 @@ public final class FaultTestCommand {
         }
     }
 
-    @Command(name = "check", description = "Check a history against each promise. Exits with 1 after a violation.")
+    @Command(name = "check", description = "Check a history against each promise. Exits with 1 after a violation or too few checks.")
     int checkHistory(@Parameters(paramLabel = "HISTORY_FILE") Path historyPath) throws IOException {
         CheckReport report = CheckReport.checkHistory(new History(HistoryFile.readOperations(historyPath)));
         System.out.print(report.text());
-        return report.failedCheckers().isEmpty() ? 0 : 1;
+        return report.hasPassed() ? 0 : 1;
     }
 }

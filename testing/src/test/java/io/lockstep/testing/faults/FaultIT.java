@@ -45,14 +45,8 @@ class FaultIT {
             History history = new History(HistoryFile.readOperations(historyPath));
             CheckReport report = CheckReport.checkHistory(history);
             System.out.print(report.text());
-            assertThat(report.failedCheckers()).as(report.text()).isEmpty();
+            assertThat(report.hasPassed()).as(report.text()).isTrue();
             assertThat(wrongAnswers).isEmpty();
-            assertThat(history.listOperations(Write.class)).anyMatch(Write::wasAcknowledged);
-            assertThat(history.listOperations(Read.class).stream()
-                            .filter(read -> read.call().hasSucceeded())
-                            .map(Read::mode)
-                            .distinct())
-                    .contains(Read.Mode.values());
             Commands.runLockstep("verify", "--url", url).requireSuccess();
         }
     }

@@ -1,5 +1,7 @@
 package io.lockstep.testing.session;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,22 +32,32 @@ class MigrationIT extends TwoSessionFixture {
 
     @Test
     void constraintsThatRaceWithAViolatingWriteAreAllOrNothing() throws Exception {
+        Multiset<Boolean> outcomes = HashMultiset.create();
+        // The winner of a round starts later in the next, so the rounds converge on the race at any machine speed.
+        int insertDelayMillis = 0;
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            for (int delayMillis = 0; delayMillis < 60; delayMillis += 3) {
-                String table = "raced_" + delayMillis;
+            while (Math.min(outcomes.count(true), outcomes.count(false)) < 8) {
+                assertThat(outcomes).as("rounds by whether the INSERT won").hasSizeLessThan(200);
+                String table = "raced_" + outcomes.size();
+                int commitDelayMillis = Math.max(0, -insertDelayMillis);
                 first.execute(
                         "CREATE TABLE " + table + " (id int PRIMARY KEY)",
                         "BEGIN",
                         "ALTER TABLE " + table + " ADD CHECK (id > 0)",
                         "ALTER TABLE " + table + " ADD CHECK (id < 9)");
-                Future<Boolean> isAltered = executor.submit(() -> executeUnlessViolated(first, "COMMIT"));
-                Thread.sleep(delayMillis);
+                Future<Boolean> isAltered = executor.submit(() -> {
+                    Thread.sleep(commitDelayMillis);
+                    return executeUnlessViolated(first, "COMMIT");
+                });
+                Thread.sleep(Math.max(0, insertDelayMillis));
                 boolean isInserted = executeUnlessViolated(second, "INSERT INTO " + table + " VALUES (-1)");
 
                 assertThat(isAltered.get()).isNotEqualTo(isInserted);
                 assertThat(first.query("SELECT count(*) FROM pg_constraint WHERE contype = 'c' AND conrelid = '" + table
                                 + "'::regclass"))
                         .isEqualTo(isInserted ? "0" : "2");
+                outcomes.add(isInserted);
+                insertDelayMillis += isInserted ? 3 : -3;
             }
         }
     }

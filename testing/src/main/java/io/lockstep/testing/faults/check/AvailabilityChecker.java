@@ -17,6 +17,12 @@ import java.util.stream.IntStream;
  * node answers a {@code 'latest'} read of every view, which shows that the view has all earlier writes.
  */
 final class AvailabilityChecker implements Checker {
+    /** The count depends only on the numbers of shards, nodes and views. */
+    @Override
+    public int getMinCheckCount() {
+        return 1;
+    }
+
     @Override
     public void checkHistory(History history, Violations violations) {
         Optional<AdminStatement> recovery = history.listOperations(AdminStatement.class).stream()
@@ -29,6 +35,7 @@ final class AvailabilityChecker implements Checker {
         }
         long upMicros = recovery.orElseThrow().call().endMicros();
         Set<String> missing = listExpectedSuccesses(history);
+        missing.forEach(_ -> violations.countCheck());
         for (Operation operation : history.listOperations(Operation.class)) {
             Call call = operation.call();
             if (call.startMicros() < upMicros || call.endMicros() > upMicros + VisibilityChecker.TIMEOUT_MICROS) {

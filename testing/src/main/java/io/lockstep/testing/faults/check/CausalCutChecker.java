@@ -49,7 +49,8 @@ final class CausalCutChecker implements Checker {
             Map.Entry<Long, QueryResult> first =
                     account.hasVersion(version) ? firstCuts.ceilingEntry(account.getMaxIndex(version)) : null;
             if (first != null) {
-                QueryResult result = first.getValue();
+                violations.countCheck();
+QueryResult result = first.getValue();
                 dependencies
                         .findLag(result.positions())
                         .ifPresent(lag -> violations.addViolation(

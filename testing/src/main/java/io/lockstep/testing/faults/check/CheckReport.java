@@ -9,8 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The result of all checkers: the names of those that found a violation, and a report for the user. */
-public record CheckReport(List<String> failedCheckers, String text) {
+/**
+ * The result of all checkers.
+ *
+ * @param failedCheckers the names of those that found a violation
+ * @param inconclusiveCheckers the names of those that had too few operations to check
+ */
+public record CheckReport(List<String> failedCheckers, List<String> inconclusiveCheckers, String text) {
     public static CheckReport checkHistory(History history) {
         List<Checker> checkers = List.of(
                 new DurabilityChecker(),
@@ -27,18 +32,27 @@ public record CheckReport(List<String> failedCheckers, String text) {
                 new LatestReadChecker(),
                 new ReadOnlyTransactionChecker());
         List<String> failedCheckers = new ArrayList<>();
+        List<String> inconclusiveCheckers = new ArrayList<>();
         StringBuilder text = new StringBuilder("Operations by SQLSTATE\n");
         countOutcomes(history).forEach((kind, counts) -> text.append("  %-28s %s\n".formatted(kind, counts)));
         for (Checker checker : checkers) {
             String name = checker.getClass().getSimpleName();
             Violations violations = new Violations();
             checker.checkHistory(history, violations);
-            text.append("%-30s %s\n".formatted(name, violations));
+            text.append("%-30s %9d checks, %s\n".formatted(name, violations.getCheckCount(), violations));
+            if (violations.getCheckCount() < checker.getMinCheckCount()) {
+                text.append("  TOO FEW CHECKS: expected at least %d\n".formatted(checker.getMinCheckCount()));
+                inconclusiveCheckers.add(name);
+            }
             if (!violations.isEmpty()) {
                 failedCheckers.add(name);
             }
         }
-        return new CheckReport(failedCheckers, text.toString());
+        return new CheckReport(failedCheckers, inconclusiveCheckers, text.toString());
+    }
+
+    public boolean hasPassed() {
+        return failedCheckers.isEmpty() && inconclusiveCheckers.isEmpty();
     }
 
     private static Map<String, Map<String, Long>> countOutcomes(History history) {

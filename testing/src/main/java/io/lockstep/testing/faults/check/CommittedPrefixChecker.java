@@ -11,7 +11,8 @@ final class CommittedPrefixChecker implements Checker {
         for (Read read : history.listOperations(Read.class)) {
             for (QueryResult result : read.results()) {
                 if (result.hasCut()) {
-                    model.findDifference(result, result.positions())
+                    violations.countCheck();
+model.findDifference(result, result.positions())
                             .ifPresent(difference -> violations.addViolation(difference, read));
                 }
             }

@@ -32,7 +32,8 @@ final class LinearizabilityChecker implements Checker {
             Query query = read.queries().getFirst();
             if (!read.results().isEmpty() && !query.readsView() && query.hasFilter()) {
                 for (QueryResult.Observation seen : read.results().getFirst().listObservations()) {
-                    if (seen.accountId() != query.accountId()
+                    violations.countCheck();
+if (seen.accountId() != query.accountId()
                             || seen.version()
                                     > history.getAccount(seen.accountId())
                                             .entries()

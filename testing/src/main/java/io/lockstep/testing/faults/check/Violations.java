@@ -4,13 +4,23 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Counts the violations of one promise, and keeps the first few. */
+/** Counts the checks and the violations of one promise, and keeps the first few violations. */
 final class Violations {
     private static final int MAX_EXAMPLE_COUNT = 5;
     private static final int MAX_EXAMPLE_LENGTH = 1_500;
 
     private final List<String> examples = new ArrayList<>();
     private long count;
+    private long checkCount;
+
+    /** Counts one evaluation of the promise on an operation that could have violated it. */
+    void countCheck() {
+        checkCount++;
+    }
+
+    long getCheckCount() {
+        return checkCount;
+    }
 
     void addViolation(String description, Object evidence) {
         if (count++ < MAX_EXAMPLE_COUNT) {

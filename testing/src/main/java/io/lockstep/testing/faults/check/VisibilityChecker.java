@@ -13,9 +13,6 @@ import java.util.List;
 final class VisibilityChecker implements Checker {
     static final long TIMEOUT_MICROS = SECONDS.toMicros(30);
 
-    /** A node can fail and return unnoticed between two listings that are further apart. */
-    private static final long MAX_LISTING_GAP_MICROS = SECONDS.toMicros(3);
-
     @Override
     public void checkHistory(History history, Violations violations) {
         RangeSet<Long> upPeriods = findUpPeriods(history);
@@ -36,9 +33,7 @@ final class VisibilityChecker implements Checker {
         for (int index = 1; index < listings.size(); index++) {
             AdminStatement previous = listings.get(index - 1);
             AdminStatement current = listings.get(index);
-            if (previous.showsAllNodesUp()
-                    && current.showsAllNodesUp()
-                    && current.call().endMicros() - previous.call().startMicros() <= MAX_LISTING_GAP_MICROS) {
+            if (current.showsAllNodesUpSince(previous)) {
                 periods.add(
                         Range.closed(previous.call().endMicros(), current.call().endMicros()));
             }

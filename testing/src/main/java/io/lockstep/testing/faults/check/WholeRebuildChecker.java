@@ -43,7 +43,8 @@ final class WholeRebuildChecker implements Checker {
         for (Read read : reads) {
             if (read.call().endMicros() >= build.startMicros() && read.call().startMicros() <= build.endMicros()) {
                 for (QueryResult result : read.results()) {
-                    model.findDifference(result, result.positions())
+                    violations.countCheck();
+model.findDifference(result, result.positions())
                             .ifPresent(difference -> violations.addViolation("during a build, " + difference, read));
                 }
             }

@@ -25,7 +25,7 @@ final class AdminWorkload {
 
     void runSchemaChanges() {
         try (client) {
-            while (!recording.waitForStop(SCHEMA_CHANGE_INTERVAL_MILLIS)) {
+            while (!recording.waitForAdminStop(SCHEMA_CHANGE_INTERVAL_MILLIS)) {
                 client.selectRandomHost(random);
                 client.listAuditMismatches();
                 switch (random.nextInt(6)) {
@@ -50,12 +50,12 @@ final class AdminWorkload {
     /** Assumes that node ids count from 0. */
     void runMembershipChanges() {
         try (client) {
-            while (!recording.waitForStop(DRAIN_INTERVAL_MILLIS)) {
+            while (!recording.waitForAdminStop(DRAIN_INTERVAL_MILLIS)) {
                 int nodeId = random.nextInt(recording.url().hosts().size());
                 alterSystem("drain_node", nodeId);
-                boolean isStopping = recording.waitForStop(DRAIN_INTERVAL_MILLIS);
+                boolean isStopping = recording.waitForAdminStop(DRAIN_INTERVAL_MILLIS);
                 while (!alterSystem("resume_node", nodeId).hasSucceeded() && !isStopping) {
-                    isStopping = recording.waitForStop(SCHEMA_CHANGE_INTERVAL_MILLIS);
+                    isStopping = recording.waitForAdminStop(SCHEMA_CHANGE_INTERVAL_MILLIS);
                 }
                 if (!isStopping && random.nextBoolean()) {
                     alterSystem(

@@ -1,5 +1,6 @@
 package io.lockstep.testing.faults.workload;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Futures;
@@ -17,17 +18,26 @@ import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Creates the ledger schema and records the operations of concurrent clients. */
 public final class HistoryRecorder implements AutoCloseable {
     private static final Duration NODE_LISTING_INTERVAL = Duration.ofMillis(250);
     private static final Duration NODE_LISTING_TIMEOUT = Duration.ofSeconds(3);
 
+    /** P1 applies to the reads that follow the first 30 s in which all nodes are up. */
+    private static final long STABLE_PERIOD_MICROS = SECONDS.toMicros(35);
+
+    private static final Duration STABLE_PERIOD_TIMEOUT = Duration.ofMinutes(5);
+
     private final Recording recording;
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final List<Future<?>> clients = new ArrayList<>();
     private final Random seeds;
     private volatile boolean isClosed;
+
+    /** How long consecutive listings have shown all nodes as up. */
+    private final AtomicLong upMicros = new AtomicLong();
 
     public HistoryRecorder(DatabaseUrl url, Path historyPath, long seed) throws IOException {
         recording = new Recording(url, new HistoryFile(historyPath));
@@ -56,9 +66,11 @@ public final class HistoryRecorder implements AutoCloseable {
         startClient(new AdminWorkload(recording, seeds.nextLong())::runMembershipChanges);
     }
 
-    /** Records the recovery under load, stops the clients and records the final state. Call it once all faults have ended. */
+    /** Records the recovery and a stable period under load, stops the clients and records the final state. Call it once all faults have ended. */
     public void finishRecording() {
         RecoveryProbe.recordRecovery(recording);
+        recording.stopAdminClients();
+        new RetryDeadline(STABLE_PERIOD_TIMEOUT).retryUntil(upMicros::get, micros -> micros >= STABLE_PERIOD_MICROS);
         recording.stopClients();
         clients.forEach(Futures::getUnchecked);
         FinalReader.recordFinalState(recording);
@@ -74,9 +86,13 @@ public final class HistoryRecorder implements AutoCloseable {
 
     private void recordNodeStates() {
         try (RecordingClient client = new RecordingClient(recording, NODE_LISTING_TIMEOUT)) {
+            AdminStatement previous = client.listUnreadyNodes(AdminStatement.Kind.LIST_UNREADY_NODES);
             while (!isClosed) {
-                Call call = client.listUnreadyNodes(AdminStatement.Kind.LIST_UNREADY_NODES)
-                        .call();
+                AdminStatement listing = client.listUnreadyNodes(AdminStatement.Kind.LIST_UNREADY_NODES);
+                Call call = listing.call();
+                long intervalMicros = call.endMicros() - previous.call().endMicros();
+                upMicros.set(listing.showsAllNodesUpSince(previous) ? upMicros.get() + intervalMicros : 0);
+                previous = listing;
                 if (!call.hasSucceeded()) {
                     client.session()
                             .selectHost((call.hostIndex() + 1)

@@ -18,6 +18,7 @@ final class Recording {
     private final long epochOffsetMicros = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
     private final AtomicLong lastId = new AtomicLong(1_000_000);
     private final CountDownLatch stopSignal = new CountDownLatch(1);
+    private final CountDownLatch adminStopSignal = new CountDownLatch(1);
     private volatile @Nullable Acknowledgement lastAcknowledgement;
     private volatile String temporaryView = LedgerSchema.PAGES;
 
@@ -42,13 +43,22 @@ final class Recording {
         return lastId.incrementAndGet();
     }
 
+    void stopAdminClients() {
+        adminStopSignal.countDown();
+    }
+
     void stopClients() {
+        stopAdminClients();
         stopSignal.countDown();
     }
 
     /** Waits up to {@code timeoutMillis}, and returns whether the clients must stop. */
     boolean waitForStop(long timeoutMillis) {
         return Uninterruptibles.awaitUninterruptibly(stopSignal, Duration.ofMillis(timeoutMillis));
+    }
+
+    boolean waitForAdminStop(long timeoutMillis) {
+        return Uninterruptibles.awaitUninterruptibly(adminStopSignal, Duration.ofMillis(timeoutMillis));
     }
 
     @Nullable

@@ -65,6 +65,20 @@ class CheckersTest {
     }
 
     @Test
+    void requiresEnoughOperationsForEachChecker() {
+        for (int i = 1; i < new TokenReadChecker().getMinCheckCount(); i++) {
+            addRead(READER, Read.Mode.TOKEN, createTotals(2));
+        }
+        assertFailedCheckers();
+        assertThat(checkHistory().inconclusiveCheckers()).contains("TokenReadChecker");
+
+        addRead(READER, Read.Mode.TOKEN, createTotals(2));
+        CheckReport report = checkHistory();
+        assertThat(report.inconclusiveCheckers()).doesNotContain("TokenReadChecker").contains("VisibilityChecker");
+        assertThat(report.hasPassed()).isFalse();
+    }
+
+    @Test
     void rejectsLostWrite() {
         entries.removeLast();
         assertFailedCheckers(DurabilityChecker.class);
@@ -314,7 +328,7 @@ class CheckersTest {
         entries.add(List.of(id, 1L, id, id, (long) shardId));
     }
 
-    private void assertFailedCheckers(Class<?>... expectedCheckers) {
+    private CheckReport checkHistory() {
         int operationCount = operations.size();
         int entryCount = entries.size();
         recovery.run();
@@ -330,6 +344,11 @@ class CheckersTest {
         CheckReport report = CheckReport.checkHistory(new History(operations));
         operations.subList(operationCount, operations.size()).clear();
         entries.subList(entryCount, entries.size()).clear();
+        return report;
+    }
+
+    private void assertFailedCheckers(Class<?>... expectedCheckers) {
+        CheckReport report = checkHistory();
         assertThat(report.failedCheckers())
                 .as(report.text())
                 .isEqualTo(Stream.of(expectedCheckers).map(Class::getSimpleName).toList());
