@@ -59,6 +59,9 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     /** {@link #NO_CUT} while a cut is partly delivered. */
     private long completedCut = NO_CUT;
 
+    /** Whether changes were delivered after the last progress row. */
+    private boolean hasUnconfirmedRows;
+
     private boolean isProgressDue = true;
     private boolean isClosed;
 
@@ -180,10 +183,15 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
             open.subscription().poll();
             open.decoder().decodeFrame(frame, rows);
             completedCut = frame.isLast() ? frame.cut() : NO_CUT;
-            isProgressDue |= !rows.isEmpty();
             session.token().addCut(frame.cut());
+            hasUnconfirmedRows |= !rows.isEmpty();
+            // The last frame of a cut can be empty. Its progress row must still precede the rows of the next cut.
+            if (hasUnconfirmedRows && frame.isLast()) {
+                break;
+            }
         }
-        if (isProgressDue && completedCut != NO_CUT) {
+        if ((isProgressDue || hasUnconfirmedRows) && completedCut != NO_CUT) {
+            hasUnconfirmedRows = false;
             isProgressDue = false;
             rows.add(open.decoder().createProgressRow(completedCut));
         }
