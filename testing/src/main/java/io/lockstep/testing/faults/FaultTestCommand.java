@@ -52,7 +52,9 @@ public final class FaultTestCommand {
         }
     }
 
-    @Command(name = "check", description = "Check a history against each promise. Exits with 1 after a violation or too few checks.")
+    @Command(
+            name = "check",
+            description = "Check a history against each promise. Exits with 1 after a violation or too few checks.")
     int checkHistory(@Parameters(paramLabel = "HISTORY_FILE") Path historyPath) throws IOException {
         CheckReport report = CheckReport.checkHistory(new History(HistoryFile.readOperations(historyPath)));
         System.out.print(report.text());

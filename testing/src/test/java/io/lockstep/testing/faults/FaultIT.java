@@ -7,8 +7,6 @@ import io.lockstep.testing.faults.FaultInjector.Fault;
 import io.lockstep.testing.faults.check.CheckReport;
 import io.lockstep.testing.faults.check.History;
 import io.lockstep.testing.faults.history.HistoryFile;
-import io.lockstep.testing.faults.history.Read;
-import io.lockstep.testing.faults.history.Write;
 import io.lockstep.testing.faults.workload.HistoryRecorder;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;

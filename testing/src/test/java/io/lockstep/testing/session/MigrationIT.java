@@ -1,10 +1,10 @@
 package io.lockstep.testing.session;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

@@ -37,7 +37,8 @@ final class AdminClient {
 
     private void scheduleNextOperation() {
         finished = true;
-        simulation.schedule(simulation.random().nextLong(workload.timeScale * MAX_DELAY_NANOS), this::startOperation);
+        simulation.schedule(
+                simulation.random().nextLong(workload.faults.getTimeScale() * MAX_DELAY_NANOS), this::startOperation);
     }
 
     private void startOperation() {
@@ -58,16 +59,7 @@ final class AdminClient {
                         + simulation.drawElement(ShopRelation.VIEWS).name());
             case 4 -> dropOldestView();
             case 5 -> executeLastStatement("ALTER TABLE write_log ADD COLUMN column_" + operationCount + " bigint");
-            case 6 ->
-                alterSystem(
-                        List.of("view_partitions", "view_replicas", "projector_partitions", "projector_replicas"),
-                        simulation.random().nextInt(1, 4));
-            case 7 ->
-                alterSystem(List.of("replication_factor"), simulation.random().nextInt(3, 6));
-            default ->
-                alterSystem(
-                        List.of("drain_node", "drain_node", "resume_node"),
-                        simulation.drawElement(workload.cluster.nodeIds()));
+            default -> executeLastStatement("ALTER SYSTEM SET " + workload.cluster.drawLayoutChange());
         }
     }
 
@@ -92,10 +84,6 @@ final class AdminClient {
             workload.views.remove(view);
             scheduleNextOperation();
         });
-    }
-
-    private void alterSystem(List<String> names, int value) {
-        executeLastStatement("ALTER SYSTEM SET " + simulation.drawElement(names) + " = " + value);
     }
 
     private void executeLastStatement(String sql) {

@@ -19,11 +19,7 @@ final class ClientHistory {
         }
     }
 
-    record WriteRecord(ShopWrite write, SessionState session, long startNanos, long endNanos, Response response) {
-        boolean isOutcomeUnknown() {
-            return "08007".equals(response.sqlState()) || SqlClient.CONNECTION_FAILURE.equals(response.sqlState());
-        }
-    }
+    record WriteRecord(ShopWrite write, SessionState session, long startNanos, long endNanos, Response response) {}
 
     /** A read at the cut {@code positions}. */
     record CutRead(

@@ -1,12 +1,11 @@
 package io.lockstep.testing.simulator;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.lockstep.simulation.FaultInjector;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.testing.simulator.ScenarioRunner.Result;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import java.time.Duration;
 import java.util.List;
@@ -16,24 +15,18 @@ import java.util.stream.DoubleStream;
 
 /** One seeded run of a whole cluster: create the schema, run clients under faults, heal, and check every promise. */
 final class ClusterScenario {
-    private static final Duration FAULT_PHASE = Duration.ofSeconds(8);
-
     /** P1: every write is in every view this long after all nodes are up. */
     private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final Duration NEXT_WRITE_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration WRITE_DURATION = Duration.ofMillis(3);
 
     private final Simulation simulation;
     private final SimulatedCluster cluster;
-    private final FaultInjector faults;
     private final ShopWorkload workload;
-
-    record Result(long traceHash, long acknowledgedWriteCount, long checkedReadCount, long auditCount) {}
 
     ClusterScenario(long seed) {
         simulation = new Simulation(seed);
         cluster = new SimulatedCluster(simulation);
-        faults = new FaultInjector(simulation, cluster.nodeIds(), 1, cluster::startNode, cluster::isCaughtUp);
         workload = new ShopWorkload(cluster);
     }
 
@@ -46,11 +39,10 @@ final class ClusterScenario {
                 .toList();
         AdminClient admin = new AdminClient(workload);
         new VerifyingClient(workload).scheduleNextAudit();
-        injectFaults();
+        workload.faults.injectFaults(workload::nextWriteId, WRITE_DURATION);
 
         workload.stopped = true;
-        faults.healAllFaults();
-        cluster.startNodesAndWait();
+        workload.faults.healAndWait();
         checkServiceResumes();
         cluster.waitUntil(
                 SimulatedCluster.RECOVERY_TIMEOUT,
@@ -67,49 +59,13 @@ final class ClusterScenario {
                 () -> admin.isFinished() ? "" : "liveness: a DDL statement has no response");
         checkWritesSucceed();
         checkAuditsFoundNothing();
-
-        ClientHistory history = workload.history;
-        long writeCount = history.writes.stream()
-                .filter(record -> record.response().isSuccess())
-                .count();
-        return new Result(
-                simulation.traceHash(),
-                writeCount,
-                (long) history.cutReads.size() + history.keyedTableReads.size(),
-                cluster.executeWithRetries("SELECT cut FROM lockstep.audits").size());
-    }
-
-    private void injectFaults() {
-        long endNanos = simulation.nowNanos() + workload.timeScale * FAULT_PHASE.toNanos();
-        int maxIntervalMillis = workload.timeScale * simulation.random().nextInt(300, 3000);
-        while (simulation.nowNanos() < endNanos) {
-            simulation.runFor(Duration.ofMillis(simulation.random().nextInt(maxIntervalMillis)));
-            if (simulation.drawBoolean(0.35)) {
-                faults.healAllFaults();
-            } else {
-                runIntoNextWrite();
-                workload.faultInjected = true;
-                if (simulation.drawBoolean(0.08)) {
-                    cluster.shutDownNode(simulation.drawElement(cluster.nodeIds()));
-                } else {
-                    faults.injectFault();
-                }
-            }
-        }
-    }
-
-    /** The cluster is idle most of the time, so a fault at a uniformly random time would rarely interrupt a write. */
-    private void runIntoNextWrite() {
-        long writeId = workload.nextWriteId();
-        simulation.tryRunUntil(
-                () -> workload.nextWriteId() > writeId, NEXT_WRITE_TIMEOUT.multipliedBy(workload.timeScale));
-        simulation.runFor(Duration.ofNanos(simulation.random().nextLong(MILLISECONDS.toNanos(3))));
+        return new Result(simulation.traceHash(), workload.checks);
     }
 
     private PromiseChecker createChecker() {
         Set<Long> writeIds = new TreeSet<>(
                 Lists.transform(cluster.executeWithRetries("SELECT write_id FROM write_log"), Long::valueOf));
-        return new PromiseChecker(workload.history, workload.log, writeIds);
+        return new PromiseChecker(workload.history, workload.log, writeIds, workload.checks);
     }
 
     /** Reads every view through every node, and every table, without a token. */
@@ -135,8 +91,13 @@ final class ClusterScenario {
 
     /** No fault changes a stored row, so a finding is a false alarm or a bug that the audit's repair has hidden. */
     private void checkAuditsFoundNothing() {
-        List<String> audits = cluster.executeWithRetries("SELECT * FROM lockstep.audits WHERE mismatch_count > 0");
-        checkState(audits.isEmpty(), "P7: the continuous audit has reported a difference from the tables: %s", audits);
+        for (String audit : cluster.executeWithRetries("SELECT mismatch_count, * FROM lockstep.audits")) {
+            workload.checks.checkCondition(
+                    PromiseCheck.CONTINUOUS_AUDIT,
+                    audit.startsWith("0,"),
+                    "a view differed from the tables: %s",
+                    audit);
+        }
     }
 
     /** A {@code 'latest'} read that succeeds shows that its view has every acknowledged write. */

@@ -31,7 +31,7 @@ class LostMajoritySimulationTest {
         List<String> replicatedWrites = cluster.executeWithRetries("SELECT write_id FROM write_log");
         cluster.simulation().runFor(Duration.ofMillis(100));
         cluster.simulation().network().partition(List.of(0), cluster.nodeIds());
-        cluster.simulation().runFor(LOAD_DURATION.multipliedBy(workload.timeScale));
+        cluster.simulation().runFor(LOAD_DURATION.multipliedBy(workload.faults.getTimeScale()));
         workload.stopped = true;
         cluster.simulation().network().heal();
 

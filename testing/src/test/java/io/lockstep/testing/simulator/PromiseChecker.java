@@ -2,12 +2,15 @@ package io.lockstep.testing.simulator;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import io.lockstep.testing.simulator.ClientHistory.CutRead;
 import io.lockstep.testing.simulator.ClientHistory.KeyedTableRead;
 import io.lockstep.testing.simulator.ClientHistory.WriteRecord;
 import io.lockstep.testing.simulator.LogObserver.ShardPosition;
+import io.lockstep.testing.simulator.SqlClient.Response;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -15,12 +18,14 @@ import java.util.function.Predicate;
 final class PromiseChecker {
     private final ClientHistory history;
     private final LogObserver log;
+    private final CheckCounts checks;
     private final Set<Long> committedIds;
     /** In log order within each shard. */
     private final List<WriteRecord> committedWrites;
 
     /** Takes the content of {@code write_log} at the end of the run as {@code committedIds}. */
-    PromiseChecker(ClientHistory history, LogObserver log, Set<Long> committedIds) {
+    PromiseChecker(ClientHistory history, LogObserver log, Set<Long> committedIds, CheckCounts checks) {
+        this.checks = checks;
         this.history = history;
         this.log = log;
         this.committedIds = committedIds;
@@ -48,43 +53,51 @@ final class PromiseChecker {
 
     private void checkDurability() {
         for (WriteRecord record : history.writes) {
-            checkState(
-                    record.isOutcomeUnknown() || record.response().isSuccess() == isCommitted(record),
-                    "P1: the final state contradicts the response to write %s at %s: %s",
-                    record.write().writeId(),
-                    getPosition(record),
-                    record.response());
+            Response response = record.response();
+            if (!response.isOutcomeUnknown()) {
+                checks.checkCondition(
+                        response.isSuccess() ? PromiseCheck.P1 : PromiseCheck.REFUSED_WRITE,
+                        response.isSuccess() == isCommitted(record),
+                        "the final state contradicts the response to write %s at %s: %s",
+                        record.write().writeId(),
+                        getPosition(record),
+                        response);
+            }
         }
     }
 
     private void checkTokenReads() {
         for (CutRead read : history.cutReads) {
             PositionVector written = read.session().written();
-            checkState(
+            checks.checkCondition(
+                    PromiseCheck.P2,
                     read.positions().covers(written),
-                    "P2: a read misses a write that its token or its mode covers, %s: %s",
+                    "a read misses a write that its token or its mode covers, %s: %s",
                     written,
                     read);
         }
     }
 
     private void checkCommittedPrefix() {
-        history.cutReads.stream().filter(read -> !read.afterBuildStart()).forEach(read -> checkRows("P3", read));
+        history.cutReads.stream()
+                .filter(read -> !read.afterBuildStart())
+                .forEach(read -> checkRows(PromiseCheck.P3, read));
     }
 
     private void checkMonotonicSessions() {
         for (CutRead read : history.cutReads) {
             PositionVector earlier = read.session().read();
-            checkState(
+            checks.checkCondition(
+                    PromiseCheck.P4,
                     read.positions().covers(earlier),
-                    "P4: a read is older than an earlier read of the same session at %s: %s",
+                    "a read is older than an earlier read of the same session at %s: %s",
                     earlier,
                     read);
         }
     }
 
     private void checkWholeRebuilds() {
-        history.cutReads.stream().filter(CutRead::afterBuildStart).forEach(read -> checkRows("P5", read));
+        history.cutReads.stream().filter(CutRead::afterBuildStart).forEach(read -> checkRows(PromiseCheck.P5, read));
     }
 
     private void checkCausalCuts() {
@@ -93,18 +106,20 @@ final class PromiseChecker {
             for (WriteRecord record : committedWrites) {
                 ShardPosition position = getPosition(record);
                 if (cut.covers(position)) {
-                    checkState(
+                    checks.checkCondition(
+                            PromiseCheck.P6,
                             cut.covers(record.session().written())
                                     && cut.covers(record.session().read()),
-                            "P6: a cut has a write without the earlier operations of its session: %s, %s, %s",
+                            "a cut has a write without the earlier operations of its session: %s, %s, %s",
                             cut,
                             position,
                             record.session());
                     Long productId = record.write().referencedProductId();
-                    checkState(
+                    checks.checkCondition(
+                            PromiseCheck.P6,
                             productId == null
                                     || (committedIds.contains(productId) && cut.covers(log.findPosition(productId))),
-                            "P6: a cut has an order without the product that it references: %s, %s, %s",
+                            "a cut has an order without the product that it references: %s, %s, %s",
                             cut,
                             position,
                             productId);
@@ -128,31 +143,33 @@ final class PromiseChecker {
                                     .isEmpty();
                 }
             }
-            checkState(matched, "a keyed table read is not linearizable: %s", read);
+            checks.checkCondition(
+                    PromiseCheck.KEYED_TABLE_READ, matched, "a keyed table read is not linearizable: %s", read);
         }
     }
 
     private void checkLinearizableReferenceChecks() {
-        for (WriteRecord refused : history.writes) {
-            if ("23503".equals(refused.response().sqlState())) {
-                long productId = refused.write().referencedProductId();
-                checkState(
-                        committedWrites.stream()
-                                .noneMatch(record -> record.write().writeId() == productId
-                                        && isAcknowledgedBefore(record, refused.startNanos())),
+        Map<Long, WriteRecord> writesById =
+                Maps.uniqueIndex(history.writes, record -> record.write().writeId());
+        for (WriteRecord order : history.writes) {
+            WriteRecord product = writesById.get(order.write().referencedProductId());
+            if (product != null && isAcknowledgedBefore(product, order.startNanos())) {
+                checks.checkCondition(
+                        PromiseCheck.REFERENCE_CHECK,
+                        !"23503".equals(order.response().sqlState()),
                         "a reference check missed acknowledged product %s: %s",
-                        productId,
-                        refused.response());
+                        product.write().writeId(),
+                        order.response());
             }
         }
     }
 
-    private void checkRows(String promise, CutRead read) {
+    private void checkRows(PromiseCheck promise, CutRead read) {
         String difference = read.query().describeDifference(computeModel(read.positions()::covers), read.rows());
-        checkState(
-                difference.isEmpty(),
-                "%s: the rows of a read differ from its query over the log prefixes: %s: %s",
+        checks.checkCondition(
                 promise,
+                difference.isEmpty(),
+                "the rows of a read differ from its query over the log prefixes: %s: %s",
                 read,
                 difference);
     }

@@ -51,7 +51,8 @@ final class SessionClient {
     }
 
     private void scheduleNextOperation() {
-        long maxDelayNanos = MILLISECONDS.toNanos(simulation.drawBoolean(0.25) ? 600L * workload.timeScale : 1);
+        long maxDelayNanos =
+                MILLISECONDS.toNanos(simulation.drawBoolean(0.25) ? 600L * workload.faults.getTimeScale() : 1);
         simulation.schedule(simulation.random().nextLong(maxDelayNanos), this::startOperation);
     }
 
@@ -187,7 +188,8 @@ final class SessionClient {
                 .map(ShopQuery::relation)
                 .allMatch(relation -> relation.query() == null
                         || ShopRelation.VIEWS.contains(relation)
-                        || (!workload.faultInjected && workload.existingViewNames.contains(relation.name())));
+                        || (!workload.faults.hasInjectedFault()
+                                && workload.existingViewNames.contains(relation.name())));
     }
 
     private void recordReads(List<ShopQuery> queries, SessionState required, List<List<String>> results) {
@@ -233,7 +235,8 @@ final class SessionClient {
             if (response.isSuccess() && results.size() < statements.size()) {
                 sendRemaining(statements, batchSize, results, onResponse);
             } else {
-                onResponse.accept(new Response(results, response.sqlState(), response.message()));
+                onResponse.accept(new Response(
+                        results, response.tags(), response.notices(), response.sqlState(), response.message()));
             }
         });
     }

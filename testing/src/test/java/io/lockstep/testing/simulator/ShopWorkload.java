@@ -14,16 +14,15 @@ import java.util.random.RandomGenerator;
 
 /** The state that the clients of one run share, and the source of their random operations. */
 final class ShopWorkload {
-    /** The errors that a fault may cause. Any other fails the run. */
-    private static final Set<String> TRANSIENT_ERRORS =
-            Set.of(SqlClient.CONNECTION_FAILURE, "08007", "40001", "53000", "55P03", "57P01", "57P03", "72000");
-
     private static final int RECENT_ID_COUNT = 3;
+    private static final long MISSING_PRODUCT_ID = -1;
 
     /** Enough rows under one key to split the chunks of a view and the nodes of an operator's state. */
     private static final int BULK_ORDER_COUNT = 150;
 
     final SimulatedCluster cluster;
+    final FaultSchedule faults;
+    final CheckCounts checks = new CheckCounts();
     final ClientHistory history = new ClientHistory();
     final LogObserver log = new LogObserver();
     final List<ShopRelation> views = new ArrayList<>(ShopRelation.VIEWS);
@@ -31,13 +30,9 @@ final class ShopWorkload {
     /** Views whose creation was acknowledged and that nobody has tried to drop. */
     final Set<String> existingViewNames = new HashSet<>(Lists.transform(views, ShopRelation::name));
 
-    /** Stretches a run, so that checkpoints, log truncation, audits and the replacement of replicas take place. */
-    final int timeScale;
-
     SessionState lastWriterSession;
     PositionVector acknowledgedPositions;
     boolean buildStarted;
-    boolean faultInjected;
     boolean stopped;
 
     private final Simulation simulation;
@@ -51,7 +46,7 @@ final class ShopWorkload {
         this.cluster = cluster;
         this.simulation = cluster.simulation();
         this.random = simulation.random();
-        this.timeScale = simulation.drawElement(List.of(1, 1, 3, 8));
+        this.faults = new FaultSchedule(cluster);
         this.bulkOrderProbability = simulation.drawElement(List.of(0.0, 0.0, 0.0, 0.03));
         this.lastWriterSession = createEmptySession();
         this.acknowledgedPositions = lastWriterSession.written();
@@ -60,7 +55,7 @@ final class ShopWorkload {
 
     static void checkSuccessOrTransientError(Response response, Object request) {
         checkState(
-                response.isSuccess() || TRANSIENT_ERRORS.contains(response.sqlState()),
+                response.isSuccess() || response.isTransientError(),
                 "unexpected error %s (%s) for %s",
                 response.sqlState(),
                 response.message(),
@@ -103,7 +98,7 @@ final class ShopWorkload {
             orderIds.add(writeId);
             return ShopWrite.createOrder(
                     writeId,
-                    drawId(productIds),
+                    simulation.drawBoolean(0.03) ? MISSING_PRODUCT_ID : drawId(productIds),
                     random.nextInt(1, 5),
                     simulation.drawBoolean(bulkOrderProbability) ? BULK_ORDER_COUNT : 1);
         }

@@ -35,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Production nodes on simulated machines. The seed chooses the cluster's shape. */
-final class SimulatedCluster {
-    static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+public final class SimulatedCluster {
+    public static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
@@ -47,10 +47,15 @@ final class SimulatedCluster {
     private final ClusterSettings settings;
     private ReplicationOptions replication;
     private final long memoryBytes;
+    private final TuningConfig tuning;
     private final IntFunction<List<Role>> rolesByNodeId;
     private final Map<Integer, Node> nodes = new HashMap<>();
 
     SimulatedCluster(Simulation simulation) {
+        this(simulation, /* minMemoryBytes= */ 0);
+    }
+
+    public SimulatedCluster(Simulation simulation, long minMemoryBytes) {
         RandomGenerator random = simulation.random();
         this.simulation = simulation;
         this.nodeIds = IntStream.range(0, simulation.drawElement(List.of(3, 3, 4, 5)))
@@ -67,11 +72,12 @@ final class SimulatedCluster {
         // The small log is truncated within a run, so that replicas need snapshots and streams lose their input.
         this.replication = ReplicationOptions.forMemoryBudget(simulation.drawElement(List.of(8 << 10, 1 << 20)));
         // The small heap makes every cache evict.
-        this.memoryBytes = simulation.drawElement(List.of(1 << 20, 32 << 20));
+        this.memoryBytes = Math.max(minMemoryBytes, simulation.drawElement(List.of(1 << 20, 32 << 20)));
         this.rolesByNodeId = nodeIds.size() > SEED_IDS.size() + 1 && simulation.drawBoolean(0.4)
                 ? SimulatedCluster::listDedicatedRoles
                 : _ -> List.of(Role.values());
-        LOG.info("{} nodes of {} bytes, {}, {}", nodeIds.size(), memoryBytes, settings, replication);
+        this.tuning = random.nextBoolean() ? TuningConfig.DEFAULT : TuningConfig.fromSeed(random.nextLong());
+        LOG.info("{} nodes of {} bytes, {}, {}, {}", nodeIds.size(), memoryBytes, settings, replication, tuning);
     }
 
     SimulatedCluster(Simulation simulation, int nodeCount, ClusterSettings settings) {
@@ -84,19 +90,20 @@ final class SimulatedCluster {
         this.nodeIds = IntStream.range(0, nodeCount).boxed().toList();
         this.settings = settings;
         this.memoryBytes = 32 << 20;
+        this.tuning = TuningConfig.DEFAULT;
         this.replication = ReplicationOptions.forMemoryBudget(1 << 20);
         this.rolesByNodeId = rolesByNodeId;
     }
 
-    Simulation simulation() {
+    public Simulation simulation() {
         return simulation;
     }
 
-    List<Integer> nodeIds() {
+    public List<Integer> nodeIds() {
         return nodeIds;
     }
 
-    int shardCount() {
+    public int shardCount() {
         return settings.shardCount();
     }
 
@@ -104,7 +111,7 @@ final class SimulatedCluster {
         return nodes.get(nodeId);
     }
 
-    boolean acceptsClients(int nodeId) {
+    public boolean acceptsClients(int nodeId) {
         return simulation.node(nodeId).isRunning() && getNode(nodeId).clientAcceptor() != null;
     }
 
@@ -147,13 +154,28 @@ final class SimulatedCluster {
                 Catalog.EMPTY,
                 new MemoryPlan.Shares(memoryBytes, descriptor.roles()),
                 replication,
-                TuningConfig.DEFAULT);
+                tuning);
         NodeRuntime runtime = machine.start(simulation.random().nextInt(1, 5));
         try {
             nodes.put(nodeId, Node.start(runtime, machine.stateStores(), config));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns the {@code name = value} of a random {@code ALTER SYSTEM SET} that moves replicas. */
+    public String drawLayoutChange() {
+        RandomGenerator random = simulation.random();
+        return switch (random.nextInt(4)) {
+            case 0 ->
+                simulation.drawElement(List.of(
+                                "view_partitions", "view_replicas", "projector_partitions", "projector_replicas"))
+                        + " = " + random.nextInt(1, 4);
+            case 1 -> "replication_factor = " + random.nextInt(3, 6);
+            default ->
+                simulation.drawElement(List.of("drain_node", "drain_node", "resume_node")) + " = "
+                        + simulation.drawElement(nodeIds);
+        };
     }
 
     /** Does what SIGTERM does. The process ends within a few seconds. */
@@ -179,8 +201,7 @@ final class SimulatedCluster {
         nodeIds = Stream.concat(nodeIds.stream(), Stream.of(nodeId)).toList();
     }
 
-    void startNodesAndWait() {
-
+    public void startNodesAndWait() {
         waitUntil(RECOVERY_TIMEOUT, () -> {
             // An earlier disk error can still stop a node.
             nodeIds().stream()
@@ -195,7 +216,7 @@ final class SimulatedCluster {
     }
 
     /** Polls until {@code describeProblem} returns an empty string, and otherwise fails with its last result. */
-    void waitUntil(Duration timeout, Supplier<String> describeProblem) {
+    public void waitUntil(Duration timeout, Supplier<String> describeProblem) {
         long deadlineNanos = simulation.nowNanos() + timeout.toNanos();
         for (String problem = describeProblem.get(); !problem.isEmpty(); problem = describeProblem.get()) {
             checkState(simulation.nowNanos() < deadlineNanos, "%s after %s", problem, timeout);
@@ -203,19 +224,19 @@ final class SimulatedCluster {
         }
     }
 
-    Response executeAndWait(int nodeId, String... statements) {
+    public Response executeAndWait(int nodeId, String... statements) {
         return executeAndWait(nodeId, RECOVERY_TIMEOUT, statements);
     }
 
     /** Returns the rows of the last statement, and fails unless all succeed. */
-    List<String> executeSql(int nodeId, String... statements) {
+    public List<String> executeSql(int nodeId, String... statements) {
         Response response = executeAndWait(nodeId, statements);
         assertThat(response.isSuccess()).as("%s", response).isTrue();
         return response.results().getLast();
     }
 
     /** Returns the rows of {@code sql}, which sees every acknowledged write. */
-    List<String> executeWithRetries(String sql) {
+    public List<String> executeWithRetries(String sql) {
         List<Response> responses = new ArrayList<>();
         waitUntil(RECOVERY_TIMEOUT, () -> {
             responses.add(

@@ -4,35 +4,40 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lockstep.runtime.Cancellable;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.SimulatedConnection;
 import io.lockstep.simulation.Simulation;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A PostgreSQL protocol client on a simulated connection, with one request in flight. */
-final class SqlClient implements SimulatedConnection.Client {
-    static final String CONNECTION_FAILURE = "08006";
-    static final Duration NO_TIMEOUT = Duration.ofDays(1);
-    private static final int PROTOCOL_VERSION = 3 << 16;
+public final class SqlClient implements SimulatedConnection.Client {
+    public static final String CONNECTION_FAILURE = "08006";
+    public static final Duration NO_TIMEOUT = Duration.ofDays(1);
     private static final int HEADER_BYTES = 5;
 
+    private final SimulatedCluster cluster;
+    private final int nodeId;
     private final Simulation simulation;
     private final SimulatedConnection connection;
     private final ByteBuf input = Unpooled.buffer();
-    private final ByteWriter output = new ByteWriter();
     private final Map<String, String> preparedNames = new HashMap<>();
     private int preparedCount;
     private List<List<String>> results = new ArrayList<>();
     private List<String> rows = new ArrayList<>();
+    private List<String> tags = new ArrayList<>();
+    private List<String> notices = new ArrayList<>();
+    private Consumer<String> copyListener = row -> rows.add(row);
+    private byte[] backendKey;
     private Map<Character, String> errorFields = new HashMap<>();
     private Consumer<Response> callback;
     private Cancellable timeout = Cancellable.NONE;
@@ -40,8 +45,8 @@ final class SqlClient implements SimulatedConnection.Client {
     private String token = "";
 
     /** A statement with integer parameters {@code $1} to {@code $9}. */
-    record Statement(String sql, long... parameters) {
-        String inlineParameters() {
+    public record Statement(String sql, long... parameters) {
+        public String inlineParameters() {
             String text = sql;
             for (int i = 0; i < parameters.length; i++) {
                 text = text.replace("$" + (i + 1), Long.toString(parameters[i]));
@@ -50,58 +55,107 @@ final class SqlClient implements SimulatedConnection.Client {
         }
     }
 
-    /** The rows of each completed statement, as comma-separated text, and the error if there was one. */
-    record Response(List<List<String>> results, String sqlState, String message) {
-        boolean isSuccess() {
+    /**
+     * The answer to one request.
+     *
+     * @param results the rows of each completed statement or suspended portal, as comma-separated text
+     * @param tags the command tag of each completed statement
+     * @param sqlState the code of the error, or null
+     */
+    public record Response(
+            List<List<String>> results, List<String> tags, List<String> notices, String sqlState, String message) {
+        /** The errors that a fault may cause. */
+        private static final Set<String> TRANSIENT_ERRORS =
+                Set.of(CONNECTION_FAILURE, "08007", "40001", "53000", "53100", "55P03", "57P01", "57P03", "72000");
+
+        public boolean isSuccess() {
             return sqlState == null;
+        }
+
+        public boolean isTransientError() {
+            return !isSuccess() && TRANSIENT_ERRORS.contains(sqlState);
+        }
+
+        public boolean isOutcomeUnknown() {
+            return "08007".equals(sqlState) || CONNECTION_FAILURE.equals(sqlState);
         }
     }
 
     SqlClient(SimulatedCluster cluster, int nodeId) {
+        this(cluster, nodeId, "");
+    }
+
+    public SqlClient(SimulatedCluster cluster, int nodeId, String startupOptions) {
+        this(cluster, nodeId, new FrontendMessages().addStartup(startupOptions));
+    }
+
+    private SqlClient(SimulatedCluster cluster, int nodeId, FrontendMessages firstMessage) {
+        this.cluster = cluster;
+        this.nodeId = nodeId;
         this.simulation = cluster.simulation();
         this.connection = simulation
                 .node(nodeId)
                 .process()
                 .connect(cluster.getNode(nodeId).clientAcceptor(), this);
-        output.writeInt(0);
-        output.writeInt(PROTOCOL_VERSION);
-        writeStrings("user", "lockstep", "database", "lockstep", "");
-        output.setInt(0, output.size());
+        connection.send(firstMessage.toByteArray());
     }
 
     String token() {
         return token;
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return connection.isClosed();
     }
 
     /** Sends the statements as one simple query or as one pipeline of prepared statements, at random. */
-    void execute(List<Statement> statements, Duration responseTimeout, Consumer<Response> onResponse) {
+    public void execute(List<Statement> statements, Duration responseTimeout, Consumer<Response> onResponse) {
         execute(statements, simulation.random().nextBoolean(), responseTimeout, onResponse);
     }
 
-    void execute(
+    public void execute(
             List<Statement> statements,
             boolean isSimpleQuery,
             Duration responseTimeout,
             Consumer<Response> onResponse) {
+        FrontendMessages messages = new FrontendMessages();
+        if (isSimpleQuery) {
+            messages.addQuery(
+                    statements.stream().map(Statement::inlineParameters).collect(Collectors.joining(";")));
+        } else {
+            statements.forEach(statement -> addExtendedQuery(messages, statement));
+            messages.addSync();
+        }
+        sendRequest(messages, responseTimeout, onResponse);
+    }
+
+    /** Sends {@code messages}, which must cause exactly one ReadyForQuery. */
+    public void sendRequest(FrontendMessages messages, Duration responseTimeout, Consumer<Response> onResponse) {
         checkState(callback == null, "a request is in flight");
         callback = onResponse;
         timeout = simulation.schedule(isClosed() ? 0 : responseTimeout.toNanos(), this::close);
-        if (isSimpleQuery) {
-            String sql = statements.stream().map(Statement::inlineParameters).collect(Collectors.joining(";"));
-            writeMessage('Q', () -> writeStrings(sql));
-        } else {
-            statements.forEach(this::writeExtendedQuery);
-            writeMessage('S', () -> {});
-        }
-        connection.send(output.toByteArray());
-        output.reset();
+        connection.send(messages.toByteArray());
     }
 
-    void close() {
+    /** Sends a CancelRequest on a second connection, unless this one is closed or has not started. */
+    public void sendCancelRequest() {
+        if (backendKey != null && !isClosed() && cluster.acceptsClients(nodeId)) {
+            var _ = new SqlClient(cluster, nodeId, new FrontendMessages().addCancelRequest(backendKey));
+        }
+    }
+
+    /** Passes the rows of {@code COPY TO} to {@code listener} as they arrive, and omits them from the response. */
+    public void setCopyListener(Consumer<String> listener) {
+        copyListener = listener;
+    }
+
+    /** Reads nothing for {@code duration}, so that the server's output buffer can fill. */
+    public void pauseReading(Duration duration) {
+        connection.setReading(false);
+        simulation.schedule(duration.toNanos(), () -> connection.setReading(true));
+    }
+
+    public void close() {
         connection.close();
         onClosed();
     }
@@ -112,7 +166,7 @@ final class SqlClient implements SimulatedConnection.Client {
         while (input.readableBytes() >= HEADER_BYTES && input.readableBytes() > input.getInt(input.readerIndex() + 1)) {
             handleMessage((char) input.readByte(), input.readSlice(input.readInt() - Integer.BYTES));
         }
-        input.discardReadBytes();
+        input.discardSomeReadBytes();
     }
 
     @Override
@@ -124,15 +178,15 @@ final class SqlClient implements SimulatedConnection.Client {
     private void handleMessage(char type, ByteBuf body) {
         switch (type) {
             case 'D' -> rows.add(readRow(body));
+            case 'd' -> copyListener.accept(body.toString(UTF_8).stripTrailing());
             case 'C' -> {
-                results.add(rows);
-                rows = new ArrayList<>();
+                tags.add(readString(body));
+                completeResult();
             }
-            case 'E' -> {
-                for (byte field = body.readByte(); field != 0; field = body.readByte()) {
-                    errorFields.putIfAbsent((char) field, readString(body));
-                }
-            }
+            case 's' -> completeResult();
+            case 'E' -> readFields(body).forEach(errorFields::putIfAbsent);
+            case 'N' -> notices.add(readFields(body).get('M'));
+            case 'K' -> backendKey = ByteBufUtil.getBytes(body);
             case 'S' -> token = readString(body).equals("lockstep.token") ? readString(body) : token;
             case 'Z' -> {
                 if (started) {
@@ -144,12 +198,19 @@ final class SqlClient implements SimulatedConnection.Client {
         }
     }
 
+    private void completeResult() {
+        results.add(rows);
+        rows = new ArrayList<>();
+    }
+
     private void completeRequest() {
-        Response response = new Response(results, errorFields.get('C'), errorFields.get('M'));
+        Response response = new Response(results, tags, notices, errorFields.get('C'), errorFields.get('M'));
         Consumer<Response> completed = callback;
         callback = null;
         results = new ArrayList<>();
         rows = new ArrayList<>();
+        tags = new ArrayList<>();
+        notices = new ArrayList<>();
         errorFields = new HashMap<>();
         timeout.cancel();
         if (!response.isSuccess()) {
@@ -161,42 +222,21 @@ final class SqlClient implements SimulatedConnection.Client {
         }
     }
 
-    private void writeExtendedQuery(Statement statement) {
+    private void addExtendedQuery(FrontendMessages messages, Statement statement) {
         String name = preparedNames.computeIfAbsent(statement.sql(), sql -> {
             String newName = "s" + preparedCount++;
-            writeMessage('P', () -> {
-                writeStrings(newName, sql);
-                output.writeShort(0);
-            });
+            messages.addParse(newName, sql);
             return newName;
         });
-        writeMessage('B', () -> {
-            writeStrings("", name);
-            output.writeShort(0);
-            output.writeShort(statement.parameters().length);
-            for (long parameter : statement.parameters()) {
-                byte[] text = Long.toString(parameter).getBytes(UTF_8);
-                output.writeInt(text.length);
-                output.writeBytes(text);
-            }
-            output.writeShort(0);
-        });
-        writeMessage('E', () -> {
-            writeStrings("");
-            output.writeInt(0);
-        });
+        messages.addBind("", name, statement.parameters()).addExecute("", 0);
     }
 
-    private void writeMessage(char type, Runnable writeBody) {
-        output.writeByte(type);
-        int lengthOffset = output.size();
-        output.writeInt(0);
-        writeBody.run();
-        output.setInt(lengthOffset, output.size() - lengthOffset);
-    }
-
-    private void writeStrings(String... strings) {
-        output.writeBytes((String.join("\0", strings) + "\0").getBytes(UTF_8));
+    private static Map<Character, String> readFields(ByteBuf body) {
+        Map<Character, String> fields = new HashMap<>();
+        for (byte field = body.readByte(); field != 0; field = body.readByte()) {
+            fields.put((char) field, readString(body));
+        }
+        return fields;
     }
 
     private static String readString(ByteBuf body) {

@@ -1,6 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.simulation.Simulation;
@@ -37,11 +36,13 @@ final class VerifyingClient {
         SqlClient client = new SqlClient(workload.cluster, nodeId);
         client.execute(List.of(new SqlClient.Statement(sql)), RESPONSE_TIMEOUT, response -> {
             client.close();
-            checkState(
-                    !response.isSuccess()
-                            || response.results().getFirst().getFirst().contains("\"mismatch_count\": 0"),
-                    "P7: the audit reports a difference: %s",
-                    response);
+            if (response.isSuccess()) {
+                workload.checks.checkCondition(
+                        PromiseCheck.P7,
+                        response.results().getFirst().getFirst().contains("\"mismatch_count\": 0"),
+                        "the audit reports a difference: %s",
+                        response);
+            }
             scheduleNextAudit();
         });
     }

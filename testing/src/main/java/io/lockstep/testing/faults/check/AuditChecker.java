@@ -25,7 +25,7 @@ final class AuditChecker implements Checker {
             if (statement.kind() == AdminStatement.Kind.VERIFY_VIEW
                     && statement.call().hasSucceeded()) {
                 violations.countCheck();
-unverifiedViews.remove(statement.viewName());
+                unverifiedViews.remove(statement.viewName());
             } else if (statement.kind() == AdminStatement.Kind.LIST_AUDIT_MISMATCHES) {
                 statement.rows().forEach(row -> violations.addViolation("the audit found a difference", row));
                 hasFinalListing = unverifiedViews.isEmpty() && statement.call().hasSucceeded();

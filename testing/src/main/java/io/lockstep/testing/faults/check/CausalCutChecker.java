@@ -50,7 +50,7 @@ final class CausalCutChecker implements Checker {
                     account.hasVersion(version) ? firstCuts.ceilingEntry(account.getMaxIndex(version)) : null;
             if (first != null) {
                 violations.countCheck();
-QueryResult result = first.getValue();
+                QueryResult result = first.getValue();
                 dependencies
                         .findLag(result.positions())
                         .ifPresent(lag -> violations.addViolation(

@@ -12,7 +12,7 @@ final class CommittedPrefixChecker implements Checker {
             for (QueryResult result : read.results()) {
                 if (result.hasCut()) {
                     violations.countCheck();
-model.findDifference(result, result.positions())
+                    model.findDifference(result, result.positions())
                             .ifPresent(difference -> violations.addViolation(difference, read));
                 }
             }

@@ -12,8 +12,9 @@ final class DurabilityChecker implements Checker {
     public void checkHistory(History history, Violations violations) {
         for (Write write : history.listOperations(Write.class)) {
             List<Long> versions = history.listCommittedVersions(write);
-if (write.wasAcknowledged()) {violations.countCheck();
-}
+            if (write.wasAcknowledged()) {
+                violations.countCheck();
+            }
             if (versions.size() > 1 || (write.wasAcknowledged() && !versions.contains(write.version()))) {
                 violations.addViolation("the final state has the write at versions " + versions, write);
             } else if (write.shardId() != Write.UNKNOWN

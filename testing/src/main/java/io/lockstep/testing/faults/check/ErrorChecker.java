@@ -19,10 +19,12 @@ final class ErrorChecker implements Checker {
         for (Write write : history.listOperations(Write.class)) {
             boolean mayCommit = write.mode() != Write.Mode.ROLLED_BACK
                     && (write.call().hasSucceeded() || write.call().hasUnknownOutcome());
-            if (!mayCommit) {violations.countCheck();
-if (!history.listCommittedVersions(write).isEmpty()) {
-                violations.addViolation("a refused or rolled back write committed", write);
-            }}
+            if (!mayCommit) {
+                violations.countCheck();
+                if (!history.listCommittedVersions(write).isEmpty()) {
+                    violations.addViolation("a refused or rolled back write committed", write);
+                }
+            }
             // Any other target was acknowledged before the write began, and reference checks are linearizable.
             if (write.mode() != Write.Mode.MISSING_TARGET
                     || !write.call().sqlState().equals(FOREIGN_KEY_VIOLATION)) {

@@ -33,7 +33,7 @@ final class LinearizabilityChecker implements Checker {
             if (!read.results().isEmpty() && !query.readsView() && query.hasFilter()) {
                 for (QueryResult.Observation seen : read.results().getFirst().listObservations()) {
                     violations.countCheck();
-if (seen.accountId() != query.accountId()
+                    if (seen.accountId() != query.accountId()
                             || seen.version()
                                     > history.getAccount(seen.accountId())
                                             .entries()

@@ -17,8 +17,9 @@ final class ReadOnlyTransactionChecker implements Checker {
     }
 
     private static void checkResults(LedgerModel model, Read read, QueryResult first, Violations violations) {
-if (read.results().size() > 1) {violations.countCheck();
-}
+        if (read.results().size() > 1) {
+            violations.countCheck();
+        }
         for (QueryResult result : read.results()) {
             if (!result.hasCut()) {
                 model.findDifference(result, first.positions())

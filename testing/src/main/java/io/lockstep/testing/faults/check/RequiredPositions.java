@@ -58,7 +58,7 @@ final class RequiredPositions {
     void checkRead(Read read, Violations violations) {
         for (QueryResult result : read.results()) {
             if (result.hasCut() && indexes.length > 0) {
-violations.countCheck();
+                violations.countCheck();
 
                 findLag(result.positions()).ifPresent(lag -> violations.addViolation(lag, read));
             }

@@ -44,7 +44,7 @@ final class WholeRebuildChecker implements Checker {
             if (read.call().endMicros() >= build.startMicros() && read.call().startMicros() <= build.endMicros()) {
                 for (QueryResult result : read.results()) {
                     violations.countCheck();
-model.findDifference(result, result.positions())
+                    model.findDifference(result, result.positions())
                             .ifPresent(difference -> violations.addViolation("during a build, " + difference, read));
                 }
             }

@@ -1,6 +1,7 @@
 package io.lockstep.testing.faults.history;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.List;
 
 /** A statement that changes the schema or the cluster, or that concerns the audit. {@code viewName} may be empty. */
@@ -30,6 +31,8 @@ public record AdminStatement(Call call, Kind kind, String viewName, String sql, 
     }
 
     public boolean showsAllNodesUpSince(AdminStatement previous) {
-        return previous.showsAllNodesUp() && showsAllNodesUp() && call.endMicros() - previous.call.startMicros() <= MAX_LISTING_GAP_MICROS;
+        return previous.showsAllNodesUp()
+                && showsAllNodesUp()
+                && call.endMicros() - previous.call.startMicros() <= MAX_LISTING_GAP_MICROS;
     }
 }

@@ -1,7 +1,7 @@
 package io.lockstep.testing.faults.workload;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;

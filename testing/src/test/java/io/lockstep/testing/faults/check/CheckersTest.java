@@ -74,7 +74,9 @@ class CheckersTest {
 
         addRead(READER, Read.Mode.TOKEN, createTotals(2));
         CheckReport report = checkHistory();
-        assertThat(report.inconclusiveCheckers()).doesNotContain("TokenReadChecker").contains("VisibilityChecker");
+        assertThat(report.inconclusiveCheckers())
+                .doesNotContain("TokenReadChecker")
+                .contains("VisibilityChecker");
         assertThat(report.hasPassed()).isFalse();
     }
 

@@ -1,0 +1,71 @@
+package io.lockstep.testing.simulator;
+
+import io.lockstep.simulation.FaultInjector;
+import io.lockstep.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Decides when a run injects and heals faults. */
+public final class FaultSchedule {
+    private static final Duration FAULT_PHASE = Duration.ofSeconds(8);
+    private static final Duration NEXT_REQUEST_TIMEOUT = Duration.ofMillis(100);
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final FaultInjector injector;
+    private final int timeScale;
+    private boolean hasInjectedFault;
+
+    public FaultSchedule(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        simulation = cluster.simulation();
+        injector = new FaultInjector(simulation, cluster.nodeIds(), 1, cluster::startNode, cluster::isCaughtUp);
+        timeScale = simulation.drawElement(List.of(1, 1, 3, 8));
+    }
+
+    /** Stretches a run, so that checkpoints, log truncation, audits and the replacement of replicas take place. */
+    public int getTimeScale() {
+        return timeScale;
+    }
+
+    public Duration getDuration() {
+        return FAULT_PHASE.multipliedBy(timeScale);
+    }
+
+    public boolean hasInjectedFault() {
+        return hasInjectedFault;
+    }
+
+    /**
+     * Runs the simulation for {@link #getDuration}. The cluster is idle most of the time, so a fault at a uniformly random
+     * time would rarely interrupt a request. Each comes at most {@code maxDelay} after {@code requestCount} has grown.
+     */
+    public void injectFaults(LongSupplier requestCount, Duration maxDelay) {
+        long endNanos = simulation.nowNanos() + getDuration().toNanos();
+        int maxIntervalMillis = timeScale * simulation.random().nextInt(300, 3000);
+        while (simulation.nowNanos() < endNanos) {
+            simulation.runFor(Duration.ofMillis(simulation.random().nextInt(maxIntervalMillis)));
+            if (simulation.drawBoolean(0.35)) {
+                injector.healAllFaults();
+                continue;
+            }
+            long oldCount = requestCount.getAsLong();
+            simulation.tryRunUntil(
+                    () -> requestCount.getAsLong() > oldCount, NEXT_REQUEST_TIMEOUT.multipliedBy(timeScale));
+            simulation.runFor(Duration.ofNanos(simulation.random().nextLong(maxDelay.toNanos())));
+            hasInjectedFault = true;
+            if (simulation.drawBoolean(0.08)) {
+                cluster.shutDownNode(simulation.drawElement(cluster.nodeIds()));
+            } else {
+                injector.injectFault();
+            }
+        }
+    }
+
+    /** Ends all faults, and waits until every node has caught up. */
+    public void healAndWait() {
+        injector.healAllFaults();
+        cluster.startNodesAndWait();
+    }
+}
