@@ -8,15 +8,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Interrupts the running statement of a session: on a cancel request, a statement timeout or a disconnect. */
 public final class Cancellation {
     private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable SqlError reason;
+    private boolean isDeferring;
+    private @Nullable SqlError deferredReason;
 
     public void cancel(SqlError error) {
-        if (reason == null) {
+        if (isDeferring) {
+            deferredReason = deferredReason == null ? error : deferredReason;
+        } else if (reason == null) {
             reason = error;
             // Nested requests end first. That may complete the outer ones, and even start the next statement.
             for (Runnable listener : List.copyOf(listeners).reversed()) {
@@ -25,6 +30,24 @@ public final class Cancellation {
                 }
             }
         }
+    }
+
+    /** Runs {@code steps}, unless the statement is already cancelled. A later cancellation takes effect after them. */
+    public CompletableFuture<Void> runUninterruptibly(Supplier<CompletableFuture<Void>> steps) {
+        throwIfCancelled();
+        isDeferring = true;
+        return Futures.call(steps).whenComplete((_, _) -> {
+            SqlError error = deferredReason;
+            isDeferring = false;
+            deferredReason = null;
+            if (error != null) {
+                cancel(error);
+            }
+        });
+    }
+
+    public boolean isUninterruptible() {
+        return isDeferring;
     }
 
     public void reset() {

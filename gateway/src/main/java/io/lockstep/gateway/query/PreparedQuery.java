@@ -1,19 +1,12 @@
 package io.lockstep.gateway.query;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.protocol.cluster.Cut;
-import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
@@ -33,7 +26,6 @@ import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +37,7 @@ public final class PreparedQuery {
     private final Plan plan;
     private final boolean scansAllShards;
     private final List<Plan.Scan> storedScans;
+    private final List<Table> scannedTables;
     private final @Nullable ScanQuery wholeQuery;
     /** The key ranges of the table scans that name their shard key values. */
     private final List<AccessPath> keyedPaths = new ArrayList<>();
@@ -66,6 +59,7 @@ public final class PreparedQuery {
         storedScans = Plans.getScans(plan).stream()
                 .filter(scan -> !(scan instanceof Plan.SystemScan))
                 .toList();
+        scannedTables = LockedRows.listScannedTables(plan);
         wholeQuery = ScanQuery.match(plan);
         scanCache = Suppliers.memoize(() -> new ScanCache(plan));
         var _ = KeyedRead.replaceScanQueries(plan, query -> {
@@ -146,7 +140,7 @@ public final class PreparedQuery {
         if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
             return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, Map.of()));
         }
-        return readLockedRows(session)
+        return LockedRows.readTables(transaction, catalog, scannedTables)
                 .thenCompose(lockedRows -> coverKeyedShards(context)
                         .thenCompose(_ -> transaction.isolation().acquireSnapshot(isLatest))
                         .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows)));
@@ -191,34 +185,6 @@ public final class PreparedQuery {
         return keyedPaths.stream()
                 .flatMap(path -> new KeyRangeEvaluator(path).evaluate(context).stream())
                 .map(range -> new ByteKey(KeyCodec.encodeValue(range.partitionKey())));
-    }
-
-    /** Reads the scanned tables under the transaction's own keys, since no cut has its uncommitted writes. */
-    private CompletableFuture<Map<Integer, List<Object[]>>> readLockedRows(Session session) {
-        Transaction transaction = session.transaction();
-        Map<Integer, List<ShardCall>> calls = new TreeMap<>();
-        for (Plan.Scan scan : transaction.getLockedKeys().isEmpty() ? List.<Plan.Scan>of() : storedScans) {
-            if (scan instanceof Plan.TableScan(Table table, var _) && table.hasPrimaryKey()) {
-                calls.computeIfAbsent(table.id(), _ -> enqueueTableRead(transaction, table));
-            }
-        }
-        return transaction
-                .flush()
-                .thenApply(_ -> ImmutableMap.copyOf(Maps.transformValues(
-                        calls,
-                        tableCalls -> tableCalls.stream()
-                                .flatMap(call -> call.getResult().decodeRows().stream())
-                                .toList())));
-    }
-
-    private List<ShardCall> enqueueTableRead(Transaction transaction, Table table) {
-        ShardPlan allRows = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(Plans.scanTable(table))));
-        List<ShardCall> calls = new ArrayList<>();
-        for (ByteKey key : transaction.getLockedKeys()) {
-            calls.add(ShardCall.ofQuery(new ShardStatement(allRows, new Object[0])));
-            transaction.enqueue(key, calls.getLast());
-        }
-        return calls;
     }
 
     private void addKeyedPath(ScanQuery query) {

@@ -14,11 +14,13 @@ import io.lockstep.sql.catalog.UndoRecord;
 import io.lockstep.sql.plan.WritePlan;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The published DDL of a transaction from its first DROP TABLE, DROP COLUMN or TRUNCATE on. The old relations and their rows
- * are kept until the commit confirms the changes. A rollback restores them, and so does the controller if this node fails.
+ * The published DDL of a transaction from the first change on that no compensation could undo, such as a DROP TABLE. The old
+ * relations and their rows are kept until the commit confirms the changes. A rollback restores them, and so does the
+ * controller if this node fails.
  */
 public final class ProvisionalChanges {
     private final Session session;
@@ -39,17 +41,18 @@ public final class ProvisionalChanges {
         return lock != null;
     }
 
-    /** Like {@link SchemaPublisher#publish}, but the change lasts only if the transaction commits. */
-    public CompletableFuture<Void> publish(
-            CatalogChange change, @Nullable Catalog base, List<SchemaPublisher.Validation> validations) {
+    /**
+     * Like {@link SchemaPublisher#publish}, but the change lasts only if the transaction commits.
+     *
+     * @param verification runs once the change is in effect; if it fails, the transaction cannot commit
+     */
+    CompletableFuture<Void> publish(
+            CatalogChange change, @Nullable Catalog base, Supplier<CompletableFuture<Void>> verification) {
         checkInEffect(session.lane().cluster().metadata().catalog());
-        return Futures.forEach(validations, SchemaPublisher.Validation::checkRows)
-                .thenCompose(_ -> {
-                    lock = tableLocks.createLock(List.of());
-                    isInDoubt = true;
-                    return SchemaPublisher.publish(
-                            session, new CatalogChange.Provisional(lock, !hasPublished, change), base, List.of());
-                })
+        lock = tableLocks.createLock(List.of());
+        isInDoubt = true;
+        return SchemaPublisher.publish(
+                        session, new CatalogChange.Provisional(lock, !hasPublished, change), base, List.of())
                 .whenComplete((_, failure) -> {
                     hasPublished |= failure == null;
                     if (failure != null && Futures.isError(failure, TableLock.CONFLICT)) {
@@ -57,7 +60,7 @@ public final class ProvisionalChanges {
                         lock = hasPublished ? lock : null;
                     }
                 })
-                .thenCompose(_ -> Futures.forEach(validations, SchemaPublisher.Validation::checkRows))
+                .thenCompose(_ -> verification.get())
                 .thenRun(() -> isInDoubt = false);
     }
 
@@ -108,7 +111,8 @@ public final class ProvisionalChanges {
         CatalogChange reversal = new CatalogChange.RevertProvisional(lock.ownerId());
         reset();
         session.cancellation().reset();
-        return Futures.call(() -> SchemaPublisher.publish(session, reversal, null, List.of()))
+        return session.cancellation()
+                .runUninterruptibly(() -> SchemaPublisher.publish(session, reversal, null, List.of()))
                 .exceptionally(failure -> {
                     session.sendWarning(
                             SqlState.WARNING,

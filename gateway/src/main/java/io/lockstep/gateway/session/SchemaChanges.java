@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.SchemaPublisher.Validation;
 import io.lockstep.protocol.shard.ShardPlan;
@@ -8,6 +10,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogUndo;
+import io.lockstep.sql.catalog.TableLock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,19 +19,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The DDL of a transaction block. It is applied to a private catalog, and published as one change at COMMIT. A
- * statement that needs the rows of a changed relation publishes it earlier, which is allowed only if a rollback can
- * compensate for it, or revert it as a {@link ProvisionalChanges provisional change}.
+ * The DDL of a transaction. It is applied to a private catalog, and published as one change at COMMIT. A statement that
+ * needs the rows of a changed relation publishes it earlier. While anything else in the transaction can still fail, it is
+ * published so that a rollback can compensate for it, or revert it as a {@link ProvisionalChanges provisional change}.
  */
 public final class SchemaChanges {
+    private static final long CONFLICT_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
     private record Step(CatalogChange change, List<Validation> validations, Catalog before, Catalog after) {}
 
     private final Session session;
     private final TableLocks tableLocks;
     private final ProvisionalChanges provisionalChanges;
     private final List<Step> steps = new ArrayList<>();
+
     /** Undoes each early publication, given the catalog at that time. The latest comes first. */
     private final Deque<Function<Catalog, CatalogChange>> compensations = new ArrayDeque<>();
 
@@ -42,7 +49,7 @@ public final class SchemaChanges {
     }
 
     /** Adds {@code change}, which was bound against {@code catalog}. */
-    public void add(Catalog catalog, CatalogChange change, List<Validation> validations) {
+    void add(Catalog catalog, CatalogChange change, List<Validation> validations) {
         steps.add(new Step(change, validations, catalog, catalog.apply(change)));
         followsRowChanges = !session.transaction().getLockedKeys().isEmpty();
     }
@@ -52,37 +59,112 @@ public final class SchemaChanges {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         boolean isProvisional = provisionalChanges.isActive() || CatalogUndo.discardsData(before, after);
-        if (!isReversible(isProvisional)) {
+        boolean isReversible =
+                isProvisional ? before.users().equals(after.users()) : CatalogUndo.isReversible(before, after);
+        if (!isReversible) {
             throw new SqlException(
                             SqlState.ACTIVE_SQL_TRANSACTION,
                             "cannot access a changed relation after dropping a view, index, sequence or constraint, or changing a type or user, in the same transaction")
                     .withHint("Run COMMIT after the schema change.");
         }
-        // Publishing aborts the open shard transactions that used an altered table, which per_key can avoid.
-        boolean abortsRowChanges = changesUsedTable();
-        if (abortsRowChanges && !session.settings().isPerKey()) {
+        if (!changesUsedTable()) {
+            return publishRevertibly();
+        }
+        if (!session.settings().isPerKey()) {
             throw new SqlException(
                             SqlState.ACTIVE_SQL_TRANSACTION,
                             "cannot access a changed relation, because this transaction block has altered, indexed or referenced a table after using its rows")
                     .withHint(
                             "Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
         }
-        CompletableFuture<Void> earlierWrites =
-                abortsRowChanges ? session.transaction().commitWritesEarly() : Futures.DONE;
-        if (isProvisional) {
-            return earlierWrites.thenCompose(_ -> publishWith(List.of(), true));
+        return SchemaPublisher.checkRows(listValidations(), true)
+                .thenCompose(_ -> session.transaction().commitWritesEarly())
+                .thenCompose(_ -> publishRevertibly());
+    }
+
+    /** Publishes the remaining changes. If that makes them provisional, the commit has yet to confirm them. */
+    CompletableFuture<Void> publishForCommit() {
+        if (!hasUnpublishedChanges()) {
+            return Futures.DONE;
         }
-        return earlierWrites
-                .thenCompose(_ -> publishWith(tableLocks.createLockChanges(before, after), false))
+        boolean hasRowChanges = session.transaction().hasLocked();
+        // A change that fails its own checks is reverted by the controller, provided that it is compensable.
+        boolean isLastStep = !hasRowChanges
+                && publishedCount == 0
+                && !provisionalChanges.isActive()
+                && (listValidations().isEmpty() || isCompensable());
+        return isLastStep
+                ? publish(() -> SchemaPublisher.publish(
+                        session, createBatch(List.of()), findPredictionBase(), listValidations()))
+                : publishRevertibly();
+    }
+
+    /**
+     * Returns whether the transaction's row changes must not commit before the unpublished changes are permanent. A migration
+     * tool's version row, which follows the DDL, must not outlive it if this node fails. But rows that precede the DDL
+     * may be the copy of what it drops.
+     */
+    boolean precedesRowChanges() {
+        return hasUnpublishedChanges() && !followsRowChanges;
+    }
+
+    CompletableFuture<Void> publishProvisionally() {
+        Catalog before = getBaseCatalog();
+        Catalog after = getLocalCatalog();
+        boolean readsOwnWrites = changesUsedTable();
+        Supplier<CompletableFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
+        return rowCheck.get()
+                .thenCompose(_ ->
+                        publish(() -> provisionalChanges.publish(createBatch(List.of()), findPredictionBase(), () -> {
+                            if (!before.users().equals(after.users())) {
+                                compensations.push(_ -> createUserUndo(before, after));
+                            }
+                            return session.transaction()
+                                    .adoptSchema(before, after)
+                                    .thenCompose(_ -> rowCheck.get());
+                        })));
+    }
+
+    private CompletableFuture<Void> publishRevertibly() {
+        // Outside a block the ids of new objects are not predicted, and a compensation needs them.
+        if (provisionalChanges.isActive()
+                || !session.transaction().isInBlock()
+                || changesUsedTable()
+                || !isCompensable()) {
+            return publishProvisionally();
+        }
+        Catalog before = getBaseCatalog();
+        Catalog after = getLocalCatalog();
+        CatalogChange change = createBatch(tableLocks.createLockChanges(before, after));
+        return publish(() -> SchemaPublisher.publish(session, change, before, listValidations()))
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
     }
 
-    /** Returns whether a rollback could undo the unpublished changes. */
-    private boolean isReversible(boolean isProvisional) {
+    /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */
+    private CompletableFuture<Void> publish(Supplier<CompletableFuture<Void>> attempt) {
+        long timeoutNanos =
+                session.transaction().isInBlock() ? session.settings().waitTimeoutNanos() : 0;
+        return retryOnConflict(attempt, session.lane().loop().nowNanos() + timeoutNanos)
+                .thenRun(() -> publishedCount = steps.size());
+    }
+
+    private CompletableFuture<Void> retryOnConflict(Supplier<CompletableFuture<Void>> attempt, long deadlineNanos) {
+        return Futures.call(attempt)
+                .exceptionallyCompose(failure -> Futures.isError(failure, TableLock.CONFLICT)
+                                && session.lane().loop().nowNanos() - deadlineNanos < 0
+                        ? session.sleep(CONFLICT_RETRY_DELAY_NANOS)
+                                .thenCompose(_ -> retryOnConflict(attempt, deadlineNanos))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Returns whether further DDL could undo the unpublished changes. None can remove the new columns of a view. */
+    private boolean isCompensable() {
         Catalog before = getBaseCatalog();
-        return isProvisional
-                ? before.users().equals(getLocalCatalog().users())
-                : CatalogUndo.isReversible(before, getLocalCatalog());
+        Catalog after = getLocalCatalog();
+        return CatalogUndo.isReversible(before, after)
+                && before.views().stream()
+                        .allMatch(view -> view.columns().size()
+                                == after.getView(view.id()).columns().size());
     }
 
     /** Returns whether publishing invalidates a plan that the open shard transactions have run. */
@@ -114,33 +196,6 @@ public final class SchemaChanges {
         return steps.getLast().after;
     }
 
-    /**
-     * Commits a transaction that also has row changes. The schema goes first if it can, because it is the part that may
-     * fail, and a migration tool's version row must not outlive it. Rows that were written under the old schema go first
-     * if the change would abort them or cannot be undone.
-     */
-    CompletableFuture<Void> commitWith(Supplier<CompletableFuture<Void>> commitRows) {
-        if (!hasUnpublishedChanges()) {
-            return commitRows.get();
-        }
-        boolean isReversible = isReversible(provisionalChanges.isActive());
-        if (followsRowChanges && (!isReversible || changesUsedTable())) {
-            // The checks see the transaction's own rows, so only a concurrent write can fail them later.
-            return Futures.forEach(listValidations(), Validation::checkRows)
-                    .thenCompose(_ -> commitRows.get())
-                    .thenRun(compensations::clear)
-                    .thenCompose(_ -> PartialCommits.runAfter("the transaction's row changes", this::publish));
-        }
-
-        return session.transaction()
-                .flush()
-                .thenCompose(_ -> isReversible
-                        ? publishEarly().thenCompose(_ -> commitRows.get())
-                        : publish()
-                                .thenCompose(
-                                        _ -> PartialCommits.runAfter("the transaction's schema changes", commitRows)));
-    }
-
     /** Keeps the published changes, because rows may have been committed under them. */
     void discardCompensations() {
         compensations.clear();
@@ -160,9 +215,10 @@ public final class SchemaChanges {
             return Futures.DONE;
         }
         session.cancellation().reset();
-        return Futures.forEach(
+        return session.cancellation()
+                .runUninterruptibly(() -> Futures.forEach(
                         compensations,
-                        undo -> Futures.call(() -> SchemaPublisher.publish(
+                        undo -> SchemaPublisher.publish(
                                 session,
                                 undo.apply(session.lane().cluster().metadata().catalog()),
                                 null,
@@ -176,24 +232,15 @@ public final class SchemaChanges {
                 });
     }
 
-    CompletableFuture<Void> publish() {
-        return publishWith(List.of(), provisionalChanges.isActive());
+    private CatalogChange createBatch(List<CatalogChange> lockChanges) {
+        return new CatalogChange.Batch(
+                Stream.concat(steps.stream().skip(publishedCount).map(Step::change), lockChanges.stream())
+                        .toList());
     }
 
-    private CompletableFuture<Void> publishWith(List<CatalogChange> lockChanges, boolean isProvisional) {
-        List<Step> batch = List.copyOf(steps.subList(publishedCount, steps.size()));
-        if (batch.isEmpty()) {
-            return Futures.DONE;
-        }
-
-        CatalogChange change =
-                new CatalogChange.Batch(Stream.concat(batch.stream().map(Step::change), lockChanges.stream())
-                        .toList());
-        Catalog base = batch.getFirst().before;
-        CompletableFuture<Void> publication = isProvisional
-                ? provisionalChanges.publish(change, base, listValidations())
-                : SchemaPublisher.publish(session, change, base, listValidations());
-        return publication.thenRun(() -> publishedCount += batch.size());
+    /** Returns the base catalog if a step may name an object by the id that an earlier one is predicted to give it. */
+    private @Nullable Catalog findPredictionBase() {
+        return session.transaction().isInBlock() ? getBaseCatalog() : null;
     }
 
     private List<Validation> listValidations() {
@@ -201,5 +248,18 @@ public final class SchemaChanges {
                 .skip(publishedCount)
                 .flatMap(step -> step.validations.stream())
                 .toList();
+    }
+
+    /** Reverting a provisional change leaves the users as they are. */
+    private static CatalogChange createUserUndo(Catalog before, Catalog after) {
+        Stream<CatalogChange> removals = after.users().stream()
+                .filter(user -> before.findUser(user.name()) == null)
+                .map(user -> new CatalogChange.DropUser(user.name()));
+        Stream<CatalogChange> restorations = before.users().stream()
+                .filter(user -> !after.users().contains(user))
+                .map(user -> after.findUser(user.name()) == null
+                        ? new CatalogChange.CreateUser(user.name(), user.scramVerifier(), user.privilege())
+                        : new CatalogChange.AlterUser(user.name(), user.scramVerifier(), user.privilege()));
+        return new CatalogChange.Batch(Stream.concat(removals, restorations).toList());
     }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaPublisher {
     /** Fails if an existing row violates a new constraint. */
     public interface Validation {
-        CompletableFuture<Void> checkRows();
+        /** Reading the transaction's own writes makes it use the altered table, so it must then adopt the change. */
+        CompletableFuture<Void> checkRows(boolean readsOwnWrites);
     }
 
     private SchemaPublisher() {}
@@ -38,8 +39,11 @@ public final class SchemaPublisher {
                     ? controller.changeCatalog(change, onEffective, onError)
                     : controller.changeCatalog(change, base, onEffective, onError));
         }
-        return Futures.forEach(validations, Validation::checkRows)
-                .thenCompose(_ -> publishTentatively(session, change, base, validations));
+        return checkRows(validations, false).thenCompose(_ -> publishTentatively(session, change, base, validations));
+    }
+
+    static CompletableFuture<Void> checkRows(List<Validation> validations, boolean readsOwnWrites) {
+        return Futures.forEach(validations, validation -> validation.checkRows(readsOwnWrites));
     }
 
     private static CompletableFuture<Void> publishTentatively(
@@ -49,7 +53,7 @@ public final class SchemaPublisher {
         UUID changeId = new UUID(random.nextLong(), random.nextLong());
         return session.changeSchema((onEffective, onError) ->
                         controller.changeCatalogTentatively(changeId, change, base, onEffective, onError))
-                .thenCompose(_ -> Futures.forEach(validations, Validation::checkRows))
+                .thenCompose(_ -> checkRows(validations, false))
                 .thenCompose(_ -> {
                     CompletableFuture<Void> confirmation = new CompletableFuture<>();
                     controller.confirmChange(

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.session;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.async.Cancellation;
 import io.lockstep.gateway.async.Futures;
@@ -37,6 +38,9 @@ public final class Session {
 
     /** The user id of a session that a cluster without users has accepted. */
     private static final int NO_USER = -1;
+
+    /** Replaces a shorter {@code lockstep.wait_timeout} between the parts of a commit, where only an outage may end a wait. */
+    private static final long UNINTERRUPTIBLE_WAIT_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
     private final Lane lane;
     private final PgConnection connection;
@@ -214,7 +218,10 @@ public final class Session {
             return Futures.DONE;
         }
         return cancellation.start(result -> {
-            lane.cutWaiters().add(condition, settings().waitTimeoutNanos(), describeLag, result);
+            long timeoutNanos = Math.max(
+                    settings().waitTimeoutNanos(),
+                    cancellation.isUninterruptible() ? UNINTERRUPTIBLE_WAIT_TIMEOUT_NANOS : 0);
+            lane.cutWaiters().add(condition, timeoutNanos, describeLag, result);
             return Cancellable.NONE;
         });
     }

@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
@@ -10,6 +11,7 @@ import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +64,7 @@ final class ShardTransactions {
     private long unsentBytes;
     private long totalBytes;
 
-    private boolean hasFailedStatement;
+    private boolean isPrepared;
     /** The error of a write, which stands until a rollback to a savepoint. */
     private @Nullable SqlError failure;
 
@@ -120,9 +123,11 @@ final class ShardTransactions {
         return unsentCallCount >= FULL_CALL_COUNT || unsentBytes >= FULL_BYTES;
     }
 
-    /** Returns whether the last failure belongs to a statement, as opposed to the commit that followed it. */
-    boolean hasFailedStatement() {
-        return hasFailedStatement || unsentCallCount > 0;
+    /** Returns whether a write has failed or not run, so that the client gets an error for it and not for its COMMIT. */
+    boolean hasUnfinishedWrite() {
+        return participants.values().stream()
+                .flatMap(participant -> participant.unsentCalls.stream())
+                .anyMatch(ShardCall::isWrite);
     }
 
     boolean mayHaveCommitted() {
@@ -138,16 +143,43 @@ final class ShardTransactions {
                 false);
     }
 
+    /** Sends the published form of the change from {@code before} to {@code after} to every participant. Requires a flush. */
+    CompletableFuture<Void> adoptSchema(Catalog before, Catalog after) {
+        return session.token().awaitNode().thenCompose(_ -> {
+            Catalog published = session.lane().cluster().metadata().catalog();
+            List<Operation.TableReplacement> replacements =
+                    TableReplacements.listReplacements(usedTableIds, before, after, published);
+            return runConcurrently(
+                    List.copyOf(participants.values()),
+                    participant -> session.callShard(callback ->
+                                    participant.transaction.adoptSchema(published.version(), replacements, callback))
+                            .thenAccept(_ -> {}));
+        });
+    }
+
+    /** Runs the remaining statements, waits for admission, and confirms that every participant is open and can commit. */
+    CompletableFuture<Void> prepareCommit() {
+        return flush().thenCompose(_ -> awaitAdmission(SessionToken.NO_SHARD))
+                .thenCompose(_ -> sendAll(List.copyOf(participants.values()), false))
+                .thenRun(() -> isPrepared = true);
+    }
+
     CompletableFuture<Void> commit() {
         if (participants.isEmpty()) {
             return Futures.DONE;
         }
         List<Participant> all = new ArrayList<>(participants.values());
         Participant first = all.getFirst();
-        CompletableFuture<Void> admission = all.size() == 1 && !first.hasWrites
-                ? Futures.DONE
-                : awaitAdmission(all.size() == 1 ? first.shardId : SessionToken.NO_SHARD);
-        return admission.thenCompose(_ -> sendAll(all, true));
+        CompletableFuture<Void> readiness;
+        if (isPrepared) {
+            readiness = Futures.DONE;
+        } else if (all.size() == 1) {
+            readiness = first.hasWrites ? awaitAdmission(first.shardId) : Futures.DONE;
+        } else {
+            // Without a lock so far, each key takes one request, and so cannot be lost or become part of a deadlock.
+            readiness = first.isLocked ? prepareCommit() : awaitAdmission(SessionToken.NO_SHARD);
+        }
+        return readiness.thenCompose(_ -> sendAll(all, true));
     }
 
     private CompletableFuture<Void> awaitAdmission(int shardId) {
@@ -240,9 +272,14 @@ final class ShardTransactions {
     }
 
     private CompletableFuture<Void> sendConcurrently(List<Participant> targets, boolean commits) {
+        return runConcurrently(targets, participant -> send(participant, commits));
+    }
+
+    private static CompletableFuture<Void> runConcurrently(
+            List<Participant> targets, Function<Participant, CompletableFuture<Void>> request) {
         Iterator<Participant> queue = targets.iterator();
         CompletableFuture<?>[] senders = new CompletableFuture<?>[Math.min(targets.size(), MAX_CONCURRENT_REQUESTS)];
-        Arrays.setAll(senders, _ -> Futures.repeatWhile(queue::hasNext, () -> send(queue.next(), commits)));
+        Arrays.setAll(senders, _ -> Futures.repeatWhile(queue::hasNext, () -> request.apply(queue.next())));
         return CompletableFuture.allOf(senders);
     }
 
@@ -290,9 +327,9 @@ final class ShardTransactions {
         // The cancellation may have rolled back a request that went on to succeed.
         SqlError error = commits ? null : session.cancellation().reason();
         int committedCount = 0;
-        hasFailedStatement = false;
+
         for (Participant participant : targets) {
-            hasFailedStatement |= !participant.unsentCalls.isEmpty();
+
             committedCount += participant.isCommitted ? 1 : 0;
             if (participant.error != null) {
                 error = PartialCommits.chooseError(error, participant.error);

@@ -8,10 +8,13 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -166,9 +169,23 @@ public final class Transaction {
         return hasCommittedEarly ? PartialCommits.describe(error, "earlier writes of this transaction") : error;
     }
 
-    /** Records that DDL outside a block took effect, so that the failure of a later statement warns about it. */
-    public void recordSchemaCommit() {
-        hasCommittedSchema = true;
+    /** Runs DDL that was bound against {@code catalog}. Outside a block it commits together with the writes before it. */
+    public CompletableFuture<Void> changeSchema(
+            Catalog catalog, CatalogChange change, List<SchemaPublisher.Validation> validations) {
+        SchemaChanges changes = getSchemaChanges();
+        changes.add(catalog, change, validations);
+        if (isInBlock) {
+            return Futures.DONE;
+        }
+        return Futures.call(() -> commitSchemaStatement(changes, change))
+                .exceptionallyCompose(
+                        failure -> changes.rollBack().thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                .whenComplete((_, _) -> schemaChanges = null);
+    }
+
+    /** Lets the open shard transactions continue after this transaction has published the change from {@code before} to {@code after}. */
+    CompletableFuture<Void> adoptSchema(Catalog before, Catalog after) {
+        return writes == null ? Futures.DONE : writes.adoptSchema(before, after);
     }
 
     public boolean isQueueFull() {
@@ -182,31 +199,22 @@ public final class Transaction {
 
     /** Commits the writes so far and continues, before an operation that cannot be part of them. */
     public CompletableFuture<Void> commitWritesEarly() {
-        if (provisionalChanges.hasDependentWrites()) {
-            throw new SqlException(
-                            SqlState.ACTIVE_SQL_TRANSACTION,
-                            "this statement commits rows early, but they depend on a DROP or TRUNCATE that can still be rolled back")
-                    .withHint("Run COMMIT after the DROP or TRUNCATE.");
-        }
+        checkEarlyCommitAllowed();
         savepoints.clear();
-        return writes == null ? Futures.DONE : commitWrites(writes).thenRun(this::recordEarlyCommit);
+        return writes == null ? Futures.DONE : commitWrites().thenRun(this::recordEarlyCommit);
     }
 
     public CompletableFuture<Void> commit() {
         ShardTransactions committedWrites = writes;
-        SchemaChanges committedChanges = schemaChanges;
-        if (committedWrites == null && committedChanges == null && !provisionalChanges.isActive()) {
+        boolean changesSchema = schemaChanges != null || provisionalChanges.isActive();
+        if (committedWrites == null && !changesSchema) {
             return finish(true);
         }
-        CompletableFuture<Void> outcome =
-                provisionalChanges.isActive() ? Futures.call(this::commitAndConfirm) : commitRowsAndSchema();
+        CompletableFuture<Void> outcome = changesSchema ? Futures.call(this::commitRowsAndSchema) : commitWrites();
         return outcome.whenComplete((_, failure) -> {
                     if (failure != null) {
                         // A failed COMMIT ends the block. If a statement before it failed, the client skips the COMMIT.
-                        isInBlock &= committedWrites != null && committedWrites.hasFailedStatement();
-                        if (committedChanges != null && committedWrites != null && committedWrites.mayHaveCommitted()) {
-                            committedChanges.discardCompensations();
-                        }
+                        isInBlock &= committedWrites != null && committedWrites.hasUnfinishedWrite();
                         savepoints.clear();
                     }
                 })
@@ -290,38 +298,80 @@ public final class Transaction {
         }
     }
 
-    private CompletableFuture<Void> commitRowsAndSchema() {
-        ShardTransactions rows = writes;
-        if (rows == null) {
-            return schemaChanges == null ? Futures.DONE : Futures.call(schemaChanges::publish);
+    private CompletableFuture<Void> commitSchemaStatement(SchemaChanges changes, CatalogChange change) {
+        Catalog before = changes.getBaseCatalog();
+        Catalog after = changes.getLocalCatalog();
+        // Rows must survive the failure of a later statement, so their removal stays provisional, and so does all DDL
+        // after it.
+        if (!provisionalChanges.isActive() && !(mayContinue() && CatalogUndo.discardsData(before, after))) {
+            boolean hasRowChanges = writes != null;
+            return commitRowsAndSchema().thenRun(() -> {
+                hasCommittedSchema = true;
+                hasCommittedEarly |= hasRowChanges;
+            });
         }
-        return schemaChanges == null ? commitWrites(rows) : schemaChanges.commitWith(() -> commitWrites(rows));
+        checkEarlyCommitAllowed();
+        return flush().thenCompose(_ -> before.users().equals(after.users())
+                        ? changes.publishProvisionally()
+                        : SchemaPublisher.publish(session, change, null, List.of())
+                                .thenRun(() -> hasCommittedSchema = true))
+                .thenCompose(_ -> commitWritesEarly());
     }
 
-    /** Confirms the provisional changes last, so that old rows are discarded only once the new ones have committed. */
-    private CompletableFuture<Void> commitAndConfirm() {
+    private void checkEarlyCommitAllowed() {
+        if (provisionalChanges.hasDependentWrites()) {
+            throw new SqlException(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "this statement commits rows early, but they depend on a DROP or TRUNCATE that can still be rolled back")
+                    .withHint("Run COMMIT after the DROP or TRUNCATE.");
+        }
+    }
+
+    /** Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both. */
+    private CompletableFuture<Void> commitRowsAndSchema() {
         provisionalChanges.checkInEffect(session.lane().cluster().metadata().catalog());
-        boolean hasRowChanges = writes != null;
-        return commitRowsAndSchema()
-                .thenCompose(_ -> hasRowChanges
-                        ? PartialCommits.runAfter("the transaction's row changes", this::confirmProvisionalChanges)
-                        : confirmProvisionalChanges());
+        SchemaChanges changes = getSchemaChanges();
+        // Otherwise the rows go first, so that a node failure discards old rows only if their replacements have
+        // committed.
+        boolean confirmsFirst =
+                provisionalChanges.isActive() ? provisionalChanges.hasDependentWrites() : changes.precedesRowChanges();
+        return flush().thenCompose(_ -> changes.publishForCommit()).thenCompose(_ -> {
+            ShardTransactions rows = writes;
+            if (rows == null) {
+                return provisionalChanges.isActive()
+                        ? session.cancellation().runUninterruptibly(this::confirmProvisionalChanges)
+                        : Futures.DONE;
+            }
+            return (provisionalChanges.isActive() ? commitInTwoParts(rows, confirmsFirst) : commitWrites())
+                    .whenComplete((_, _) -> {
+                        if (rows.mayHaveCommitted()) {
+                            changes.discardCompensations();
+                        }
+                    });
+        });
+    }
+
+    /** Neither part can be undone, so everything that could fail the second one, except an outage, is checked before the first. */
+    private CompletableFuture<Void> commitInTwoParts(ShardTransactions rows, boolean confirmsFirst) {
+        return rows.prepareCommit()
+                .thenCompose(_ -> session.cancellation()
+                        .runUninterruptibly(() -> confirmsFirst
+                                ? confirmProvisionalChanges()
+                                        .thenCompose(_ -> PartialCommits.runAfter(
+                                                "the transaction's schema changes", this::commitWrites))
+                                : commitWrites()
+                                        .thenCompose(_ -> PartialCommits.runAfter(
+                                                "the transaction's row changes", this::confirmProvisionalChanges))));
     }
 
     private CompletableFuture<Void> confirmProvisionalChanges() {
         // Even a confirmation that fails may take effect, and a compensation would then drop the only remaining table.
-        if (schemaChanges != null) {
-            schemaChanges.discardCompensations();
-        }
+        getSchemaChanges().discardCompensations();
         return provisionalChanges.confirm();
     }
 
-    private CompletableFuture<Void> commitWrites(ShardTransactions committed) {
-        if (provisionalChanges.hasDependentWrites()) {
-            return flush().thenCompose(_ -> confirmProvisionalChanges())
-                    .thenCompose(_ ->
-                            PartialCommits.runAfter("the transaction's schema changes", () -> commitWrites(committed)));
-        }
+    private CompletableFuture<Void> commitWrites() {
+        ShardTransactions committed = requireNonNull(writes);
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().writes();
         long startNanos = meter.start(session.lane().loop());

@@ -4,24 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.query.PreparedQuery;
-import io.lockstep.gateway.session.SchemaPublisher;
+import io.lockstep.gateway.query.ConstraintCheck;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.layout.ViewQueryValidator;
-import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
-import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.View;
-import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Command;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -37,22 +30,13 @@ final class AdminCommands {
             return Futures.DONE;
         }
         validateViews(change);
-        List<SchemaPublisher.Validation> validations =
-                Lists.transform(ddl.rowChecks(), check -> () -> checkRows(session, check));
-        Transaction transaction = session.transaction();
-        if (transaction.isInBlock()) {
-            transaction.getSchemaChanges().add(catalog, change, validations);
-            return Futures.DONE;
-        }
-        if (isProvisional(transaction, catalog, change)) {
-            return transaction
-                    .commitWritesEarly()
-                    .thenCompose(_ -> transaction.provisionalChanges().publish(change, null, validations));
-        }
-        return transaction
-                .commitWritesEarly()
-                .thenCompose(_ -> SchemaPublisher.publish(session, change, null, validations))
-                .thenRun(transaction::recordSchemaCommit);
+        return session.transaction()
+                .changeSchema(
+                        catalog,
+                        change,
+                        Lists.transform(
+                                ddl.rowChecks(),
+                                check -> readsOwnWrites -> ConstraintCheck.checkRows(session, check, readsOwnWrites)));
     }
 
     static CompletableFuture<Void> refreshView(Session session, int viewId) {
@@ -93,27 +77,6 @@ final class AdminCommands {
         return session.call((onDone, onError) -> session.lane()
                 .controller()
                 .alterSystem(setting.name(), setting.value(), () -> onDone.accept(null), onError));
-    }
-
-    /** Rows must survive the failure of a later statement, so their removal is provisional, and so is all DDL after it. */
-    private static boolean isProvisional(Transaction transaction, Catalog catalog, CatalogChange change) {
-        return transaction.provisionalChanges().isActive()
-                ? catalog.apply(change).users().equals(catalog.users())
-                : transaction.mayContinue() && CatalogUndo.discardsData(catalog, catalog.apply(change));
-    }
-
-    private static CompletableFuture<Void> checkRows(Session session, Command.RowCheck check) {
-        Plan firstViolation = new Plan.Limit(check.violations(), new Expression.Literal(1L, SqlType.BIGINT), null);
-        return new PreparedQuery(session.lane().cluster().metadata().catalog(), firstViolation)
-                .collectRows(session, new Object[0])
-                .thenAccept(rows -> {
-                    if (!rows.isEmpty()) {
-                        throw new SqlException(check.error());
-                    }
-                })
-                .exceptionallyCompose(failure -> Futures.isError(failure, ShardResult.STALE_PLAN)
-                        ? checkRows(session, check)
-                        : CompletableFuture.failedFuture(failure));
     }
 
     private static void validateViews(CatalogChange change) {

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.sql.catalog.Table;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,13 @@ public sealed interface Operation {
     }
 
     record Rollback(long transactionId) implements Operation {}
+
+    /** Lets an open transaction continue after the schema change that its own session has published. */
+    record AdoptSchema(long transactionId, long catalogVersion, List<TableReplacement> replacements)
+            implements Operation {}
+
+    /** The results of {@link ShardPlan#listRelatedTables} for one table. {@code after} is empty if it was dropped. */
+    record TableReplacement(List<Table> before, List<Table> after) {}
 
     /** Returns a position that covers every write acknowledged before the request. */
     record ReadPosition() implements Operation {}

@@ -22,6 +22,10 @@ public record ShardResult(
     public static final SqlError STALE_PLAN =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement was planned before a concurrent schema change");
 
+    /** The transaction has been rolled back. */
+    public static final SqlError SCHEMA_CHANGED =
+            new SqlError(SqlState.SERIALIZATION_FAILURE, "a table that the transaction used was altered concurrently");
+
     public static ShardResult ofError(int shardId, SqlError error) {
         return new ShardResult(shardId, 0, false, List.of(), error);
     }

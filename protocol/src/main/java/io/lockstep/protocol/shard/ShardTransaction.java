@@ -36,6 +36,15 @@ public final class ShardTransaction {
         submit(Mode.COMMIT, statements, options, callback);
     }
 
+    /** See {@link Operation.AdoptSchema}. */
+    public void adoptSchema(
+            long catalogVersion, List<Operation.TableReplacement> replacements, Consumer<ShardResult> callback) {
+        client.submit(
+                client.shardOf(shardKey),
+                new Operation.AdoptSchema(transactionId, catalogVersion, replacements),
+                callback);
+    }
+
     /** Returns the number of statements in effect, which serves as a savepoint. */
     public int statementCount() {
         return statementCount;

@@ -137,6 +137,7 @@ public final class ShardLeader {
         switch (request.message.operation()) {
             case Operation.Execute execute -> transactions.execute(request, execute, plans);
             case Operation.Rollback(long transactionId) -> transactions.rollback(request, transactionId);
+            case Operation.AdoptSchema adoption -> transactions.adoptSchema(request, adoption);
             case Operation.ReadPosition _ -> confirmAndRespond(request, List.of());
             case Operation.FindRows find -> findRows(request, find);
         }

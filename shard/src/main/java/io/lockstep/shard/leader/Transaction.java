@@ -1,6 +1,8 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.protocol.shard.Operation;
 import io.lockstep.shard.execution.CompiledPlan;
+import io.lockstep.shard.execution.PlanSchema;
 import io.lockstep.shard.execution.WriteSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +17,8 @@ final class Transaction {
 
     final LockTable.Claim claim;
     final WriteSet writeSet = new WriteSet();
-    /** The plans of earlier requests. */
-    final List<CompiledPlan> usedPlans = new ArrayList<>();
+    /** The definitions under which the earlier requests ran. */
+    final List<PlanSchema> usedSchemas = new ArrayList<>();
 
     @Nullable
     TransactionStep runningStep;
@@ -29,11 +31,20 @@ final class Transaction {
         this.claim = new LockTable.Claim(lockedKeys);
     }
 
+    void adoptSchema(Operation.AdoptSchema adoption) {
+        for (Operation.TableReplacement replacement : adoption.replacements()) {
+            if (usedSchemas.removeIf(schema -> schema.tables().equals(replacement.before()))
+                    && !replacement.after().isEmpty()) {
+                usedSchemas.add(new PlanSchema(adoption.catalogVersion(), replacement.after()));
+            }
+        }
+    }
+
     /** Ends the running step, which has executed {@code plans}. */
     void becomeIdle(List<CompiledPlan> plans, long nowNanos) {
         for (CompiledPlan plan : plans) {
-            if (!usedPlans.contains(plan)) {
-                usedPlans.add(plan);
+            if (!usedSchemas.contains(plan.schema())) {
+                usedSchemas.add(plan.schema());
             }
         }
         runningStep = null;

@@ -14,6 +14,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,17 @@ final class TransactionManager {
         }
     }
 
+    void adoptSchema(ActiveRequest request, Operation.AdoptSchema adoption) {
+        Transaction transaction =
+                openTransactions.get(new Transaction.Id(request.message.clientId(), adoption.transactionId()));
+        if (transaction != null) {
+            stepContext.log().advanceCatalog(adoption.catalogVersion());
+            transaction.adoptSchema(adoption);
+        }
+        responder.accept(
+                request, new ShardResult(shardId, 0, false, List.of(), transaction == null ? TRANSACTION_LOST : null));
+    }
+
     void rollback(ActiveRequest request, long transactionId) {
         Transaction transaction = openTransactions.get(new Transaction.Id(request.message.clientId(), transactionId));
         if (transaction != null) {
@@ -132,7 +144,10 @@ final class TransactionManager {
         for (ByteKey key : lockOwner.claim.getKeys()) {
             suspendedTransactions.remove(key, lockOwner);
             for (Transaction suspended : List.copyOf(suspendedTransactions.get(key))) {
-                if (suspended.usedPlans.stream().anyMatch(used -> plans.stream().anyMatch(used::sharesTableWith))) {
+                if (suspended.usedSchemas.stream()
+                        .anyMatch(used -> plans.stream()
+                                .anyMatch(plan -> !Collections.disjoint(
+                                        used.tables(), plan.schema().tables())))) {
                     abort(suspended, TRANSACTION_LOST);
                 }
             }

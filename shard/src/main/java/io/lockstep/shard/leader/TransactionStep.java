@@ -1,16 +1,22 @@
 package io.lockstep.shard.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.Execution;
+import io.lockstep.shard.execution.PlanSchema;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -20,13 +26,13 @@ import java.util.function.BiConsumer;
  */
 final class TransactionStep {
     private static final int MAX_LOCK_WAITERS = 4096;
+    private static final long CATALOG_TIMEOUT_NANOS = SECONDS.toNanos(10);
+    private static final long CATALOG_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
     private static final SqlError TOO_MANY_LOCK_WAITERS = new SqlError(
             SqlState.INSUFFICIENT_RESOURCES,
             "more than " + MAX_LOCK_WAITERS + " transactions wait for this shard key value");
     private static final SqlError LOCK_TIMEOUT =
             new SqlError(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-    private static final SqlError SCHEMA_CHANGED =
-            new SqlError(SqlState.SERIALIZATION_FAILURE, "a table that the transaction used was altered concurrently");
 
     /** What the steps of one leader share. */
     record Context(
@@ -120,9 +126,16 @@ final class TransactionStep {
     }
 
     private void finish(Execution execution) {
-        if (!areValid(transaction.usedPlans)) {
-            abort(SCHEMA_CHANGED);
-            return;
+        Catalog catalog = context.services.cluster.metadata().catalog();
+        for (PlanSchema schema : transaction.usedSchemas) {
+            if (!schema.isValidAt(context.log.catalogVersion(), catalog)) {
+                if (catalog.version() < context.log.catalogVersion()) {
+                    finishAtCatalog(execution, context.log.catalogVersion(), context.services.loop.nowNanos());
+                } else {
+                    abort(ShardResult.SCHEMA_CHANGED);
+                }
+                return;
+            }
         }
         if (operation.mode() == Mode.CONTINUE && !context.transactions.reserveMemory(transaction)) {
             abort(new SqlError(
@@ -150,6 +163,23 @@ final class TransactionStep {
         }
     }
 
+    /** A plan can bring {@code version} to the log before this node knows which tables that version has changed. */
+    private void finishAtCatalog(Execution execution, long version, long startNanos) {
+        EventLoop loop = context.services.loop;
+        if (isAborted()) {
+            return;
+        }
+        if (context.services.cluster.metadata().catalog().version() >= version) {
+            finish(execution);
+        } else if (loop.nowNanos() - startNanos > CATALOG_TIMEOUT_NANOS) {
+            abort(new SqlError(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the leader of shard " + context.shardId + " has not received schema version " + version));
+        } else {
+            loop.schedule(CATALOG_POLL_INTERVAL_NANOS, () -> finishAtCatalog(execution, version, startNanos));
+        }
+    }
+
     private void propose(List<StatementResult> results) {
         ShardMessage.Request message = request.message;
         RequestRecord requestRecord = new RequestRecord(
@@ -165,9 +195,10 @@ final class TransactionStep {
 
     private boolean areValid(List<CompiledPlan> checkedPlans) {
         for (CompiledPlan plan : checkedPlans) {
-            if (!plan.isValidAt(
-                    context.log.catalogVersion(),
-                    context.services.cluster.metadata().catalog())) {
+            if (!plan.schema()
+                    .isValidAt(
+                            context.log.catalogVersion(),
+                            context.services.cluster.metadata().catalog())) {
                 return false;
             }
         }

@@ -52,14 +52,14 @@ class ShardKeyUpdateIT extends TwoSessionFixture {
     }
 
     @Test
-    void failedDestinationCommitKeepsSourceRows() throws Exception {
+    void lostDestinationFailsTheCommitBeforeAnyKeyCommits() throws Exception {
         first.execute("CREATE TABLE markers (id bigint PRIMARY KEY)");
         first.execute("BEGIN", bind(MOVE_ROWS), bind("INSERT INTO markers VALUES (@ + 2)"));
         second.execute("ALTER TABLE markers ADD COLUMN note text");
 
-        first.assertFails("08007", "COMMIT", "1 of 3 shard key values");
+        first.assertFails("40001", "COMMIT");
 
-        assertThat(queryItems()).isEqualTo(ORIGINAL_ROWS + ";1,1,a,7");
+        assertThat(queryItems()).isEqualTo(ORIGINAL_ROWS);
         assertThat(second.query(bind("SELECT id FROM items WHERE owner = @ FOR UPDATE")))
                 .isEqualTo("1;2");
     }

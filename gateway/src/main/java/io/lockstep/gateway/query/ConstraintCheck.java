@@ -1,0 +1,99 @@
+package io.lockstep.gateway.query;
+
+import com.google.common.collect.Lists;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.TransactionIsolation;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Checks all acknowledged rows against a new constraint. Unlike other queries, its plan names the table definitions of
+ * one step of a transaction's DDL, which may be older or newer than the published ones.
+ */
+public final class ConstraintCheck {
+    private ConstraintCheck() {}
+
+    /** Fails with the error of {@code check} if a row violates it. {@code readsOwnWrites} adds the uncommitted writes. */
+    public static CompletableFuture<Void> checkRows(Session session, Command.RowCheck check, boolean readsOwnWrites) {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        Plan plan = check.violations();
+        // A table that is new or truncated in unpublished DDL has no rows yet.
+        List<Table> storedTables = LockedRows.listScannedTables(plan).stream()
+                .filter(table -> catalog.findTable(table.id()) != null
+                        && catalog.getTable(table.id()).storageId() == table.storageId())
+                .toList();
+        return readOwnRows(session, catalog, readsOwnWrites ? storedTables : List.of())
+                .thenCompose(ownRows -> findViolations(session, plan, storedTables, ownRows))
+                .thenAccept(violations -> {
+                    if (!violations.isEmpty()) {
+                        throw new SqlException(check.error());
+                    }
+                })
+                .exceptionallyCompose(failure -> Futures.isError(failure, ShardResult.STALE_PLAN)
+                        ? session.awaitCatalogAfter(catalog.version())
+                                .thenCompose(_ -> checkRows(session, check, readsOwnWrites))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Reads under the definitions in {@code catalog}, and returns rows with the columns of {@code tables}. */
+    private static CompletableFuture<Map<Integer, List<Object[]>>> readOwnRows(
+            Session session, Catalog catalog, List<Table> tables) {
+        return LockedRows.readTables(
+                        session.transaction(), catalog, Lists.transform(tables, table -> catalog.getTable(table.id())))
+                .thenApply(rowsByTableId -> {
+                    Map<Integer, List<Object[]>> result = new TreeMap<>();
+                    for (Table table : tables) {
+                        List<Object[]> rows = rowsByTableId.get(table.id());
+                        if (rows != null) {
+                            result.put(
+                                    table.id(),
+                                    Lists.transform(
+                                            rows,
+                                            row -> Arrays.copyOf(
+                                                    table.padRow(row),
+                                                    table.columns().size())));
+                        }
+                    }
+                    return result;
+                });
+    }
+
+    private static CompletableFuture<List<Object[]>> findViolations(
+            Session session, Plan plan, List<Table> storedTables, Map<Integer, List<Object[]>> ownRows) {
+        Plan storedPlan = replaceUnstoredTables(plan, storedTables);
+        TransactionIsolation isolation = session.transaction().isolation();
+        return isolation.acquireSnapshot(true).thenCompose(snapshot -> {
+            StatementContext context = new StatementContext(session, new Object[0]);
+            ClusterScans scans = new ClusterScans(
+                    context, snapshot.catalog().version(), new ScanCache(storedPlan), snapshot.cut(), ownRows);
+            session.token().addCut(snapshot.cut().number());
+            RowSource rows = RowSources.addCloseAction(
+                    ClusterScans.execute(storedPlan, context, scans), () -> isolation.releaseSnapshot(snapshot));
+            return RowSources.collectRows(
+                    session,
+                    new TableScanLease(
+                            rows,
+                            session.lane().loop(),
+                            session.lane().resources().scanPermits()));
+        });
+    }
+
+    /** Concurrent DDL may have given the storage id of an unpublished table to another table. */
+    private static Plan replaceUnstoredTables(Plan node, List<Table> storedTables) {
+        return node instanceof Plan.TableScan scan && !storedTables.contains(scan.table())
+                ? new Plan.Values(List.of(), scan.types())
+                : Plans.mapInputs(node, input -> replaceUnstoredTables(input, storedTables));
+    }
+}
