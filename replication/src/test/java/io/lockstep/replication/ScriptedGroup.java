@@ -68,6 +68,10 @@ final class ScriptedGroup {
         return getLastPosition(nodeId);
     }
 
+    void setTargetVoters(int leaderId, List<Integer> targetVoters) {
+        runStep(leaderId, raft -> raft.leader().setTargetVoters(targetVoters));
+    }
+
     LogPosition getLastPosition(int nodeId) {
         return replicas.get(nodeId).log.lastPosition();
     }

@@ -149,7 +149,7 @@ public final class Leader {
         boolean stalled = log.durableIndex() == durableIndexAtLastTick && log.durableIndex() < log.lastIndex();
         diskStallTicks = stalled ? diskStallTicks + 1 : 0;
         durableIndexAtLastTick = log.durableIndex();
-        if (transferTarget == null && state.isResigning()) {
+        if (transferTarget == null && (state.isResigning() || !state.isVoter())) {
             findSuccessor().ifPresent(state.listener::onSuccessorChosen);
         } else if (transferTarget == null) {
             changeMembership();

@@ -229,9 +229,10 @@ public final class RaftReplica {
     }
 
     private boolean isElectable() {
+        // Raft thesis, section 4.2.2: an outgoing voter may have the only log that can win an election.
         return recovery.isComplete()
                 && state.listener.isStateUsable()
-                && state.voters().contains(state.nodeId);
+                && (state.isVoter() || state.hasUncommittedRemoval());
     }
 
     private void startElection(ElectionKind kind) {

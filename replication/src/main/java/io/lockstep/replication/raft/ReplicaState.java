@@ -107,6 +107,16 @@ public final class ReplicaState {
         return excludeLostNodes(latestMembership().voters());
     }
 
+    boolean isVoter() {
+        return voters().contains(nodeId);
+    }
+
+    /** Returns whether the entry that removes this replica from the voters is not known to be committed. */
+    boolean hasUncommittedRemoval() {
+        return commitIndex < log.lastMembershipIndex()
+                && excludeLostNodes(latestMembership().outgoingVoters()).contains(nodeId);
+    }
+
     List<Integer> excludeLostNodes(List<Integer> nodeIds) {
         return lostNodeIds.isEmpty()
                 ? nodeIds
