@@ -1,5 +1,6 @@
 package io.lockstep.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.replication.wal.CorruptLogException;
@@ -124,6 +125,22 @@ class WriteAheadLogTest {
         cluster.simulation.runFor(Duration.ofSeconds(1));
         assertThat(node.isRunning()).isFalse();
         assertThat(cluster.histories.getFirst().contains(position)).isFalse();
+    }
+
+    @Test
+    void frameOfAFailedFsyncIsDurableAfterARestart() {
+        RaftCluster cluster = RaftCluster.startCluster(1, 1);
+        SimulatedNode node = cluster.simulation.node(0);
+        node.setHaltHandler(cause -> assertThat(cause).hasMessageContaining("fsync"));
+        node.disk().setFailNextSync(true);
+        cluster.waitForLeader(0).propose("x".repeat(1000).getBytes(UTF_8));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.startStoppedNodes();
+        LogPosition acknowledged = cluster.commitEntries(0, 3);
+
+        node.crash();
+        cluster.startStoppedNodes();
+        assertThat(cluster.findReplica(0, 0).lastPosition()).isGreaterThanOrEqualTo(acknowledged);
     }
 
     @Test

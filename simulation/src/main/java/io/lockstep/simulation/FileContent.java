@@ -56,6 +56,11 @@ final class FileContent {
         durableSize = size;
     }
 
+    /** As on Linux, the sectors that were not written stay readable but count as clean, so no later sync writes them. */
+    void failSync(RandomGenerator random) {
+        persistSectors(random::nextBoolean);
+    }
+
     /** Keeps none, some or all of the unsynced sectors. */
     void dropUnsyncedWrites(RandomGenerator random) {
         double keptFraction = random.nextInt(4) / 3.0;

@@ -89,7 +89,7 @@ public final class SimulatedDisk implements Disk {
         return syncCount;
     }
 
-    /** While full, a write that extends a file fails, and so does the flush of a state store. */
+    /** While full, a write that extends a file fails, and the flush of a state store waits. */
     public void setFull(boolean full) {
         this.full = full;
     }
@@ -140,7 +140,13 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
-    void checkSpace() throws IOException {
+    void awaitSpace() {
+        if (full) {
+            throw new SimulatedLoop.RetryLaterError();
+        }
+    }
+
+    private void checkSpace() throws IOException {
         if (full) {
             throw new InjectedIoException("No space left on device");
         }
@@ -203,7 +209,12 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
-            beginSync();
+            try {
+                beginSync();
+            } catch (InjectedIoException e) {
+                getOpenContent().failSync(random);
+                throw e;
+            }
             getOpenContent().sync();
         }
 

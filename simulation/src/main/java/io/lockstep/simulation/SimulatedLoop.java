@@ -21,6 +21,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedLoop implements EventLoop {
     private static final long START_WALL_CLOCK_MICROS = 1_800_000_000_000_000L;
     private static final long MAX_TASK_LATENCY_NANOS = 20_000;
+private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Simulation simulation;
     private final SimulatedNode node;
@@ -32,6 +33,10 @@ public final class SimulatedLoop implements EventLoop {
     private boolean terminated;
 
     SimulatedLoop(Simulation simulation, SimulatedNode node, MemoryPool computationMemory) {
+    /** Unwinds blocking work that would wait for a long time. The work runs again later. */
+    static final class RetryLaterError extends Error {}
+
+    SimulatedLoop(Simulation simulation, SimulatedNode node) {
         this.simulation = simulation;
         this.node = node;
         this.computationMemory = computationMemory;
@@ -154,7 +159,7 @@ public final class SimulatedLoop implements EventLoop {
         }
     }
 
-    private static final class BlockingCall<T> {
+    private final class BlockingCall<T> {
         private final Callable<T> work;
         private final Consumer<T> onSuccess;
         private final Consumer<Exception> onFailure;
@@ -172,6 +177,8 @@ public final class SimulatedLoop implements EventLoop {
                 return () -> onSuccess.accept(result);
             } catch (Exception e) {
                 return () -> onFailure.accept(e);
+            } catch (RetryLaterError _) {
+                return () -> schedule(RETRY_DELAY_NANOS, () -> runBlocking(work, onSuccess, onFailure));
             }
         }
     }

@@ -58,7 +58,7 @@ final class SimulatedStateStore implements StateStore {
     public void flush() {
         try {
             if (versions.size() > 1) {
-                disk.checkSpace();
+                disk.awaitSpace();
                 disk.beginSync();
             }
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.lockstep.cli.backup;
 
+import io.lockstep.runtime.system.DurableFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.cli.backup.Manifest.DataFile;
@@ -84,7 +85,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     private void createPrivateDirectory() throws IOException {
-        try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
+        try (Stream<Path> entries = Files.list(DurableFiles.createDirectories(directory))) {
             checkArgument(entries.findAny().isEmpty(), "directory %s is not empty", directory);
         }
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));

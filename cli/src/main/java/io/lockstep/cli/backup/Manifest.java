@@ -1,5 +1,6 @@
 package io.lockstep.cli.backup;
 
+import static io.lockstep.runtime.system.DurableFiles.syncPath;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -81,9 +82,5 @@ record Manifest(
         return dataFiles.stream().mapToLong(DataFile::rowCount).sum();
     }
 
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
-    }
+    
 }

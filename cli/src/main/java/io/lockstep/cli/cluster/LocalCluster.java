@@ -1,5 +1,6 @@
 package io.lockstep.cli.cluster;
 
+import io.lockstep.runtime.system.DurableFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -89,7 +90,7 @@ public final class LocalCluster {
                     value);
         });
         LocalCluster cluster =
-                new LocalCluster(Files.createDirectories(directory).toRealPath(), settings);
+                new LocalCluster(DurableFiles.createDirectories(directory).toRealPath(), settings);
         var _ = cluster.getNodeMemory();
         if (!exists) {
             for (String name : List.of("password", "cluster-secret", "url", "env")) {

@@ -1,5 +1,6 @@
 package io.lockstep.cli.node;
 
+import io.lockstep.runtime.system.DurableFiles;
 import com.google.common.base.CharMatcher;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -36,6 +37,6 @@ public final class PropertyFiles {
                 StandardOpenOption.SYNC)) {
             properties.store(writer, null);
         }
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncParent(Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE));
     }
 }

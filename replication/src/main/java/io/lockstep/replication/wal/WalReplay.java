@@ -1,5 +1,6 @@
 package io.lockstep.replication.wal;
 
+import java.nio.ByteBuffer;
 import io.lockstep.replication.wal.WalFormat.Frame;
 import io.lockstep.runtime.DiskFile;
 import java.io.IOException;
@@ -22,6 +23,7 @@ final class WalReplay {
     private final WalFormat.RecordVisitor visitor;
     private final NavigableMap<Integer, Integer> segmentSizes = new TreeMap<>();
     private long lastSequence;
+private ByteBuffer lastFrameBytes = ByteBuffer.allocate(0);
 
     /** The valid bytes of each segment by id, and the sequence number of the last frame. */
     record Result(NavigableMap<Integer, Integer> segmentSizes, long lastSequence) {}
@@ -58,6 +60,7 @@ final class WalReplay {
             }
             WalFormat.readRecords(bytes, segmentId, frame, visitor);
             lastSequence = frame.sequence();
+lastFrameBytes = ByteBuffer.wrap(bytes, offset, frame.length());
             offset += frame.length();
             segmentSizes.put(segmentId, offset);
         }
@@ -84,7 +87,10 @@ final class WalReplay {
         directory.quarantineFrom(segmentSizes.lastKey());
     }
 
-    /** Also syncs, because a killed process leaves frames that are readable but not durable. */
+    /**
+     * Also makes the last frame durable. A sync alone would not: after a failed fsync, Linux keeps the unwritten pages
+     * readable and marks them clean.
+     */
     private void truncateTail() throws IOException {
         for (int segmentId : directory.listSegmentIds().reversed()) {
             if (segmentId > segmentSizes.lastKey()) {
@@ -92,7 +98,8 @@ final class WalReplay {
             } else if (segmentId == segmentSizes.lastKey()) {
                 try (DiskFile file = directory.openSegment(segmentId)) {
                     file.truncate(segmentSizes.lastEntry().getValue());
-                    file.sync();
+                    file.write(lastFrameBytes.position(), lastFrameBytes);
+file.sync();
                 }
             }
         }

@@ -1,5 +1,9 @@
 package io.lockstep.runtime.system;
 
+import static io.lockstep.runtime.system.DurableFiles.createDirectories;
+import static io.lockstep.runtime.system.DurableFiles.syncParent;
+import static io.lockstep.runtime.system.DurableFiles.syncPath;
+import com.google.common.io.MoreFiles;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.Disk;
@@ -27,6 +31,13 @@ public final class SystemDisk implements Disk {
     public SystemDisk(Path root) throws IOException {
         this.root = root.toAbsolutePath();
         createDirectories(this.root);
+        // An earlier process may have ended between creating a log segment or a store and syncing its directory.
+        syncPath(this.root);
+        for (Path entry : MoreFiles.listFiles(this.root)) {
+            if (Files.isDirectory(entry) && Files.isReadable(entry)) {
+                syncPath(entry);
+            }
+        }
     }
 
     @Override
@@ -66,19 +77,6 @@ public final class SystemDisk implements Disk {
     @Override
     public long usableBytes() {
         return root.toFile().getUsableSpace();
-    }
-
-    private static void createDirectories(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            createDirectories(requireNonNull(directory.getParent()));
-            syncParent(Files.createDirectories(directory));
-        }
-    }
-
-    private static void syncParent(Path path) throws IOException {
-        try (FileChannel directory = FileChannel.open(path.getParent())) {
-            directory.force(true);
-        }
     }
 
     private record ChannelFile(Path path, FileChannel channel, CachedFileReader cachedReader) implements DiskFile {
