@@ -2,6 +2,9 @@ package io.lockstep.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lockstep.runtime.Disk;
+import io.lockstep.runtime.system.SystemDisk;
+import io.lockstep.storage.RecordFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -12,67 +15,110 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Claims a data directory: only one process may use it, and only the node and the formats that wrote it. */
+/**
+ * Claims a data directory: only one process may use it, and only the node and the formats that wrote it. The owner is
+ * stored twice, as a record with a checksum and as text in the locked file, so that either copy can repair the other.
+ */
 final class DataDirectory implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
-    private static final Pattern IDENTITY = Pattern.compile("(.*?)(?:, ([1-9][0-9]?) shard lanes)?", Pattern.DOTALL);
+    private static final String RECORD_DIRECTORY = "cluster";
+    private static final String RECORD_NAME = "owner";
+    private static final Pattern IDENTITY =
+            Pattern.compile("format (\\d{1,9}), node (\\d{1,10})(?:, ([1-9]\\d?) shard lanes)?");
 
+    record Owner(int formatVersion, int nodeId, int shardLaneCount) {
+        String formatIdentity() {
+            return "format " + formatVersion + ", node " + nodeId
+                    + (shardLaneCount > 1 ? ", " + shardLaneCount + " shard lanes" : "");
+        }
+    }
+
+    private final Path directory;
+    private final Disk disk;
     private final FileChannel identityFile;
-    private final int shardLaneCount;
+    private final Owner owner;
 
     /** @param newShardLaneCount takes effect only in a new directory */
     DataDirectory(Path directory, int nodeId, int newShardLaneCount) throws IOException {
-        Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
-        Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(ownerOnly));
+        boolean isNew = Files.notExists(directory);
+        this.directory = directory;
+        this.disk = new SystemDisk(directory);
         // A directory that the operator has created, such as a mount point, is usually open to everyone.
-        if (Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_EXECUTE)) {
-            try {
-                Files.setPosixFilePermissions(directory, ownerOnly);
-            } catch (FileSystemException e) {
-                // Only the owner may change them, and a container's volume often belongs to root.
-                LOG.warn(
-                        "Other users can enter the data directory, and its permissions cannot be changed: {}",
-                        e.getMessage());
-            }
+        if (isNew || Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+            makePrivate();
         }
         identityFile = FileChannel.open(
                 directory.resolve("identity"),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE);
-        if (identityFile.tryLock() == null) {
-            throw new IOException("data directory " + directory + " is in use by another process");
-        }
-        String expectedOwner = "format " + FORMAT_VERSION + ", node " + nodeId;
-        // Read through the locked channel, because closing another descriptor of the file would release the lock.
-        String text = new String(Channels.newInputStream(identityFile).readAllBytes(), UTF_8).trim();
-        if (text.isEmpty()) {
-            text = expectedOwner + (newShardLaneCount > 1 ? ", " + newShardLaneCount + " shard lanes" : "");
-            identityFile.write(UTF_8.encode(text), 0);
-            identityFile.force(true);
-        }
-        Matcher identity = IDENTITY.matcher(text);
-        if (!identity.matches() || !identity.group(1).equals(expectedOwner)) {
+        try {
+            owner = claimFor(new Owner(FORMAT_VERSION, nodeId, newShardLaneCount));
+        } catch (IOException e) {
             identityFile.close();
-            throw new IOException(
-                    "data directory " + directory + " belongs to " + text + ", but this is " + expectedOwner);
+            throw e;
         }
-        shardLaneCount = identity.group(2) == null ? 1 : Integer.parseInt(identity.group(2));
+    }
+
+    Disk disk() {
+        return disk;
     }
 
     int shardLaneCount() {
-        return shardLaneCount;
+        return owner.shardLaneCount();
     }
 
     @Override
     public void close() throws IOException {
         identityFile.close();
+    }
+
+    private void makePrivate() throws IOException {
+        try {
+            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        } catch (FileSystemException e) {
+            // Only the owner may change them, and a container's volume often belongs to root.
+            LOG.warn("Other users can enter the data directory, and its permissions cannot be changed: {}", e.getMessage());
+        }
+    }
+
+    private Owner claimFor(Owner claimant) throws IOException {
+        if (identityFile.tryLock() == null) {
+            throw new IOException("data directory " + directory + " is in use by another process");
+        }
+        // Read through the locked channel, because closing another descriptor of the file would release the lock.
+        String identity = new String(Channels.newInputStream(identityFile).readAllBytes(), UTF_8).trim();
+        Owner recorded = RecordFiles.read(disk, RECORD_DIRECTORY, RECORD_NAME, Owner.class);
+        Owner stored = recorded != null ? recorded : identity.isEmpty() ? claimant : parseIdentity(identity);
+        if (stored.formatVersion() != claimant.formatVersion() || stored.nodeId() != claimant.nodeId()) {
+            throw new IOException("data directory %s belongs to %s, but this is format %d, node %d"
+                    .formatted(directory, stored.formatIdentity(), claimant.formatVersion(), claimant.nodeId()));
+        }
+        if (recorded == null) {
+            RecordFiles.write(disk, RECORD_DIRECTORY + "/" + RECORD_NAME, Owner.class, stored);
+        }
+        if (!identity.equals(stored.formatIdentity())) {
+            identityFile.truncate(0).write(UTF_8.encode(stored.formatIdentity()), 0);
+            identityFile.force(true);
+        }
+        return stored;
+    }
+
+    private Owner parseIdentity(String identity) throws IOException {
+        Matcher fields = IDENTITY.matcher(identity);
+        if (!fields.matches()) {
+            throw new IOException(directory.resolve("identity")
+                    + " is corrupt; start the node with an empty data directory to recover it from its peers");
+        }
+        return new Owner(
+                Integer.parseInt(fields.group(1)),
+                Integer.parseInt(fields.group(2)),
+                fields.group(3) == null ? 1 : Integer.parseInt(fields.group(3)));
     }
 }

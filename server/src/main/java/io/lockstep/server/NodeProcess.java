@@ -58,7 +58,7 @@ public final class NodeProcess {
             SystemRuntime runtime = new SystemRuntime(
                     config.peers(),
                     config.loopCount(),
-                    new SystemDisk(directory),
+                    claimed.disk(),
                     config.memory()
                             .shares()
                             .createPool(MemoryPlan.Pool.COMPUTATIONS)
@@ -69,7 +69,8 @@ public final class NodeProcess {
                             .registerMetrics(metrics),
                     metrics);
             config.seeds().forEach(runtime.network()::setPeerAddress);
-            // By default RocksDB unpacks into a new temporary file, which every crash would leave behind.
+            // If java.library.path lacks this platform's library, RocksDB unpacks it: by default into a new temporary
+            // file, which every crash would leave behind.
             NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
             Node node = Node.start(
                     runtime,

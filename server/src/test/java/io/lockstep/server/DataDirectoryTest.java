@@ -1,5 +1,7 @@
 package io.lockstep.server;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +36,21 @@ class DataDirectoryTest {
         openWithLaneCount(1);
 
         assertThat(Files.getPosixFilePermissions(directory)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "cluster/owner"})
+    void repairsAFlippedBitAtEveryOffset(String fileName) throws IOException {
+        openWithLaneCount(2);
+        Path file = directory.resolve(fileName);
+        byte[] original = Files.readAllBytes(file);
+        for (int offset = 0; offset < original.length; offset++) {
+            byte[] damaged = original.clone();
+            damaged[offset] ^= 1;
+            Files.write(file, damaged);
+            assertThat(openWithLaneCount(6)).isEqualTo(2);
+            assertThat(file).hasBinaryContent(original);
+        }
     }
 
     @Test

@@ -32,11 +32,11 @@ private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250)
     private boolean paused;
     private boolean terminated;
 
-    SimulatedLoop(Simulation simulation, SimulatedNode node, MemoryPool computationMemory) {
+    
     /** Unwinds blocking work that would wait for a long time. The work runs again later. */
     static final class RetryLaterError extends Error {}
 
-    SimulatedLoop(Simulation simulation, SimulatedNode node) {
+    SimulatedLoop(Simulation simulation, SimulatedNode node, MemoryPool computationMemory) {
         this.simulation = simulation;
         this.node = node;
         this.computationMemory = computationMemory;

@@ -1,5 +1,12 @@
 package io.lockstep.storage;
 
+import java.nio.file.Path;
+import com.google.common.base.Stopwatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.time.Duration;
+import java.util.regex.Pattern;
+import com.google.common.util.concurrent.Uninterruptibles;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.runtime.codec.ByteWriter;
@@ -22,7 +29,16 @@ import org.rocksdb.WriteOptions;
 
 /** A RocksDB database with its write-ahead log disabled. */
 final class RocksStateStore implements StateStore {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
+    private static final Duration RESUMPTION_POLL_INTERVAL = Duration.ofSeconds(1);
+private static final Duration RESUMPTION_TIMEOUT = Duration.ofMinutes(2);
+private static final long MIN_BYTES_FOR_RESUMPTION = 256 << 20;
+
+    /** The Java binding has no status subcode for a missing file or a failed read. */
+    private static final Pattern UNREADABLE_FILE = Pattern.compile("No such file or directory|While (pread|reading)");
+
     private final String name;
+private final Path directory;
     private final RocksDB database;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     /**
@@ -37,8 +53,9 @@ final class RocksStateStore implements StateStore {
 
     private boolean closed;
 
-    RocksStateStore(String name, RocksDB database) {
-        this.name = name;
+    RocksStateStore(String name, Path directory, RocksDB database) {
+this.name = name;
+this.directory = directory;
         this.database = database;
         // The keys of a sorted batch are then inserted without a skip list search from the top.
         hintedWriteOptions.setMemtableInsertHintPerBatch(true);
@@ -107,7 +124,7 @@ final class RocksStateStore implements StateStore {
     @Override
     public void flush() {
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-            runNative(() -> database.flush(options));
+            runModification(() -> database.flush(options));
         }
     }
 
@@ -131,8 +148,58 @@ final class RocksStateStore implements StateStore {
     }
 
     static StorageException translateException(String name, RocksDBException cause) {
-        boolean corruption = cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption;
-        return new StorageException("state store " + name + " failed: " + cause.getMessage(), corruption, cause);
+        return new StorageException("state store " + name + " failed: " + cause.getMessage(), isCorruption(cause), cause);
+    }
+
+    /** Tells a failure that the stored files cause, and that would recur at every start, from one of the environment. */
+    private static boolean isCorruption(RocksDBException failure) {
+        return failure.getStatus() != null
+                && switch (failure.getStatus().getCode()) {
+                    // A damaged version or compression type is reported as not supported.
+                    case Corruption, NotSupported -> true;
+                    case IOError -> UNREADABLE_FILE.matcher(String.valueOf(failure.getMessage())).find();
+                    default -> false;
+                };
+    }
+
+    /** Blocks while the disk is full. RocksDB keeps its memtables meanwhile, and resumes by itself. */
+    private void runModification(NativeAction modification) {
+        while (!callNative(() -> tryModify(modification))) {
+            LOG.error("State store {} waits for free disk space", name);
+            awaitResumption();
+        }
+    }
+
+    /**
+     * Polls with empty writes, because a queued flush keeps RocksDB from ever resuming. If it has queued one itself, only
+     * a restart helps.
+     */
+    private void awaitResumption() {
+        Stopwatch timeWithFreeSpace = Stopwatch.createStarted();
+        try (WriteBatch emptyBatch = new WriteBatch()) {
+            do {
+                Uninterruptibles.sleepUninterruptibly(RESUMPTION_POLL_INTERVAL);
+                if (directory.toFile().getUsableSpace() < MIN_BYTES_FOR_RESUMPTION) {
+                    timeWithFreeSpace.reset().start();
+                }
+                checkState(
+                        timeWithFreeSpace.elapsed().compareTo(RESUMPTION_TIMEOUT) < 0,
+                        "state store %s has not resumed after a full disk",
+                        name);
+            } while (!callNative(() -> tryModify(() -> database.write(writeOptions, emptyBatch))));
+        }
+    }
+
+    private static boolean tryModify(NativeAction modification) throws RocksDBException {
+        try {
+            modification.run();
+            return true;
+        } catch (RocksDBException e) {
+            if (e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     private <T extends @Nullable Object> T callNative(NativeCall<T> call) {
@@ -254,8 +321,8 @@ final class RocksStateStore implements StateStore {
                     for (DeferredChange change : deferredChanges) {
                         change.addTo(batch);
                     }
-                    database.write(hasRangeDeletion ? writeOptions : hintedWriteOptions, batch);
                 });
+                runModification(() -> database.write(hasRangeDeletion ? writeOptions : hintedWriteOptions, batch));
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.lockstep.storage;
 
+import io.lockstep.runtime.system.DurableFiles;
+import org.rocksdb.Status;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -112,12 +114,21 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
 
     private StateStore open(String name, Options storeOptions) {
         try {
-            Path path = Files.createDirectories(directory.resolve(name));
-            return new RocksStateStore(name, RocksDB.open(storeOptions, path.toString()));
+            Path path = DurableFiles.createDirectories(directory.resolve(name));
+            checkCurrentFile(path);
+            return new RocksStateStore(name, path, RocksDB.open(storeOptions, path.toString()));
         } catch (RocksDBException e) {
             throw RocksStateStore.translateException(name, e);
         } catch (IOException e) {
             throw new StorageException("cannot create state store " + name + " in " + directory, false, e);
+        }
+    }
+
+    /** RocksDB takes a directory without this file for a new store, and deletes its table files. */
+    private static void checkCurrentFile(Path path) throws IOException, RocksDBException {
+        if (Files.notExists(path.resolve("CURRENT"))
+                && MoreFiles.listFiles(path).stream().anyMatch(file -> MoreFiles.getFileExtension(file).equals("sst"))) {
+            throw new RocksDBException(new Status(Status.Code.Corruption, Status.SubCode.None, "CURRENT is missing"));
         }
     }
 
@@ -145,6 +156,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
             if (Files.exists(path)) {
                 // A crash must not leave part of a store under its name.
                 Files.move(path, renamedPath, StandardCopyOption.ATOMIC_MOVE);
+DurableFiles.syncParent(renamedPath);
                 deleteDirectory(renamedPath);
             }
         } catch (IOException e) {

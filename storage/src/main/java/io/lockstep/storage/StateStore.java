@@ -9,7 +9,7 @@ public interface StateStore extends StateReader, AutoCloseable {
 
     StateSnapshot openSnapshot();
 
-    /** Blocks until every batch written before the call is durable. */
+    /** Blocks until every batch written before the call is durable, which may include a wait for free disk space. */
     void flush();
 
     /** Frees the disk space of the deleted keys in {@code [from, to)} now. Blocks, possibly for a whole compaction. */

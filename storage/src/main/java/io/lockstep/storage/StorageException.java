@@ -2,7 +2,7 @@ package io.lockstep.storage;
 
 import org.jspecify.annotations.Nullable;
 
-/** Reports an IO failure or a checksum mismatch in a state store. */
+/** Reports an IO failure in a state store, or its corruption: a file that is missing, unreadable or damaged. */
 public final class StorageException extends RuntimeException {
     private final boolean corruption;
 

@@ -1,5 +1,10 @@
 package io.lockstep.storage;
 
+import org.junit.jupiter.api.Timeout;
+import java.nio.file.Files;
+import java.nio.file.DirectoryStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,6 +74,52 @@ class RocksStateStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"MANIFEST-*,true", "CURRENT,true", "*.sst,true", "MANIFEST-*,false", "CURRENT,false", "*.sst,false"})
+    void reportsAMissingOrDamagedFileAsCorruption(String glob, boolean isDeleted) throws IOException {
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
+            try (StateStore store = factory.open("example")) {
+                putAndFlush(store, 1);
+            }
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("example"), glob)) {
+                for (Path file : files) {
+                    byte[] content = Files.readAllBytes(file);
+                    content[content.length - 3] ^= 1;
+                    Files.write(file, content);
+                    if (isDeleted) {
+                        Files.delete(file);
+                    }
+                }
+            }
+            assertThatThrownBy(() -> factory.open("example")).hasFieldOrPropertyWithValue("corruption", true);
+        }
+    }
+
+    @Test
+@Timeout(180)
+void flushOutlastsAFullDisk() throws IOException {
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
+            try (StateStore store = factory.open("example")) {
+                putAndFlush(store, 1);
+                Path tableFile;
+                try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("example"), "*.sst")) {
+                    tableFile = files.iterator().next();
+                }
+                // Each write to the next table file fails with ENOSPC, until RocksDB deletes the link.
+                int fileNumber = Integer.parseInt(MoreFiles.getNameWithoutExtension(tableFile));
+                for (int offset = 1; offset <= 2; offset++) {
+                    Files.createSymbolicLink(
+                            tableFile.resolveSibling("%06d.sst".formatted(fileNumber + offset)), Path.of("/dev/full"));
+                }
+                putAndFlush(store, 2);
+                assertThat(tableFile.resolveSibling("LOG")).content().contains("No space left on device");
+            }
+            try (StateStore store = factory.open("example")) {
+                assertThat(scanKeys(store, 0, 9, false)).containsExactly(1, 2);
+            }
+        }
+    }
+
     @Test
     void refusesUseAfterClose() {
         try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
@@ -78,6 +129,13 @@ class RocksStateStoreTest {
                 assertThatThrownBy(() -> snapshot.get(createKey(1))).hasMessageContaining("closed");
             }
         }
+    }
+
+    private static void putAndFlush(StateStore store, int key) {
+        StateStore.Batch batch = store.newBatch();
+        batch.put(createKey(key), createKey(key));
+        batch.write();
+        store.flush();
     }
 
     private static byte[] createKey(int value) {
