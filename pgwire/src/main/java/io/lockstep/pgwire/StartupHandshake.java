@@ -111,9 +111,13 @@ final class StartupHandshake {
             throw new SqlException(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
         }
+        if (connection.exceedsDescriptorLimit()) {
+            throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "too many clients for the node's limit of open files")
+                    .withHint("Raise ulimit -n, or LimitNOFILE in the systemd unit.");
+        }
         if (connection.requiresTls() && !isEncrypted) {
             throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS")
-                    .withHint("Connect with sslmode=verify-full.");
+                    .withHint("Connect with sslmode=require, or verify-full if the node has a certificate.");
         }
         ScramVerifier verifier = backend.findVerifier(user, connection.isLoopback());
         if (verifier == null) {

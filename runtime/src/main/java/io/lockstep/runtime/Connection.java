@@ -18,6 +18,11 @@ public interface Connection {
 
     boolean isLoopback();
 
+    /** Returns whether this connection must not get a session, because the node has too few file descriptors left. */
+    default boolean exceedsDescriptorLimit() {
+        return false;
+    }
+
     boolean supportsTls();
 
     default boolean requiresTls() {

@@ -84,7 +84,9 @@ final class DataDirectory implements Closeable {
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         } catch (FileSystemException e) {
             // Only the owner may change them, and a container's volume often belongs to root.
-            LOG.warn("Other users can enter the data directory, and its permissions cannot be changed: {}", e.getMessage());
+            LOG.warn(
+                    "Other users can enter the data directory, and its permissions cannot be changed: {}",
+                    e.getMessage());
         }
     }
 

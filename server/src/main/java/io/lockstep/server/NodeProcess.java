@@ -9,7 +9,6 @@ import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.memory.HeapPages;
 import io.lockstep.runtime.os.ThreadScheduling;
-import io.lockstep.runtime.system.SystemDisk;
 import io.lockstep.runtime.system.SystemRuntime;
 import io.lockstep.runtime.system.transport.ClientEncryption;
 import io.lockstep.server.http.HttpService;

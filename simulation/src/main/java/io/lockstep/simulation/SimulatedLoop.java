@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedLoop implements EventLoop {
     private static final long START_WALL_CLOCK_MICROS = 1_800_000_000_000_000L;
     private static final long MAX_TASK_LATENCY_NANOS = 20_000;
-private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Simulation simulation;
     private final SimulatedNode node;
@@ -32,7 +32,6 @@ private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250)
     private boolean paused;
     private boolean terminated;
 
-    
     /** Unwinds blocking work that would wait for a long time. The work runs again later. */
     static final class RetryLaterError extends Error {}
 

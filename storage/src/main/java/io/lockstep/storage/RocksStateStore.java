@@ -1,20 +1,18 @@
 package io.lockstep.storage;
 
-import java.nio.file.Path;
-import com.google.common.base.Stopwatch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.time.Duration;
-import java.util.regex.Pattern;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.runtime.codec.ByteWriter;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
@@ -26,19 +24,21 @@ import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A RocksDB database with its write-ahead log disabled. */
 final class RocksStateStore implements StateStore {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStateStore.class);
     private static final Duration RESUMPTION_POLL_INTERVAL = Duration.ofSeconds(1);
-private static final Duration RESUMPTION_TIMEOUT = Duration.ofMinutes(2);
-private static final long MIN_BYTES_FOR_RESUMPTION = 256 << 20;
+    private static final Duration RESUMPTION_TIMEOUT = Duration.ofMinutes(2);
+    private static final long MIN_BYTES_FOR_RESUMPTION = 256 << 20;
 
     /** The Java binding has no status subcode for a missing file or a failed read. */
     private static final Pattern UNREADABLE_FILE = Pattern.compile("No such file or directory|While (pread|reading)");
 
     private final String name;
-private final Path directory;
+    private final Path directory;
     private final RocksDB database;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     /**
@@ -54,8 +54,8 @@ private final Path directory;
     private boolean closed;
 
     RocksStateStore(String name, Path directory, RocksDB database) {
-this.name = name;
-this.directory = directory;
+        this.name = name;
+        this.directory = directory;
         this.database = database;
         // The keys of a sorted batch are then inserted without a skip list search from the top.
         hintedWriteOptions.setMemtableInsertHintPerBatch(true);
@@ -148,7 +148,8 @@ this.directory = directory;
     }
 
     static StorageException translateException(String name, RocksDBException cause) {
-        return new StorageException("state store " + name + " failed: " + cause.getMessage(), isCorruption(cause), cause);
+        return new StorageException(
+                "state store " + name + " failed: " + cause.getMessage(), isCorruption(cause), cause);
     }
 
     /** Tells a failure that the stored files cause, and that would recur at every start, from one of the environment. */
@@ -157,7 +158,10 @@ this.directory = directory;
                 && switch (failure.getStatus().getCode()) {
                     // A damaged version or compression type is reported as not supported.
                     case Corruption, NotSupported -> true;
-                    case IOError -> UNREADABLE_FILE.matcher(String.valueOf(failure.getMessage())).find();
+                    case IOError ->
+                        UNREADABLE_FILE
+                                .matcher(String.valueOf(failure.getMessage()))
+                                .find();
                     default -> false;
                 };
     }

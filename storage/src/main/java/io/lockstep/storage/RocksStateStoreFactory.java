@@ -1,9 +1,8 @@
 package io.lockstep.storage;
 
-import io.lockstep.runtime.system.DurableFiles;
-import org.rocksdb.Status;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.lockstep.runtime.system.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBufferManager;
 
 /** One RocksDB database per store, in subdirectories. All share a block cache, which also accounts for memtables. */
@@ -127,7 +127,8 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     /** RocksDB takes a directory without this file for a new store, and deletes its table files. */
     private static void checkCurrentFile(Path path) throws IOException, RocksDBException {
         if (Files.notExists(path.resolve("CURRENT"))
-                && MoreFiles.listFiles(path).stream().anyMatch(file -> MoreFiles.getFileExtension(file).equals("sst"))) {
+                && MoreFiles.listFiles(path).stream()
+                        .anyMatch(file -> MoreFiles.getFileExtension(file).equals("sst"))) {
             throw new RocksDBException(new Status(Status.Code.Corruption, Status.SubCode.None, "CURRENT is missing"));
         }
     }
@@ -156,7 +157,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
             if (Files.exists(path)) {
                 // A crash must not leave part of a store under its name.
                 Files.move(path, renamedPath, StandardCopyOption.ATOMIC_MOVE);
-DurableFiles.syncParent(renamedPath);
+                DurableFiles.syncParent(renamedPath);
                 deleteDirectory(renamedPath);
             }
         } catch (IOException e) {

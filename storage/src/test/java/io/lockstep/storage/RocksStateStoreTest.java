@@ -1,15 +1,12 @@
 package io.lockstep.storage;
 
-import org.junit.jupiter.api.Timeout;
-import java.nio.file.Files;
-import java.nio.file.DirectoryStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +14,10 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RocksStateStoreTest {
     @TempDir
@@ -96,8 +96,8 @@ class RocksStateStoreTest {
     }
 
     @Test
-@Timeout(180)
-void flushOutlastsAFullDisk() throws IOException {
+    @Timeout(180)
+    void flushOutlastsAFullDisk() throws IOException {
         try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
             try (StateStore store = factory.open("example")) {
                 putAndFlush(store, 1);

@@ -1,6 +1,5 @@
 package io.lockstep.cli.backup;
 
-import io.lockstep.runtime.system.DurableFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.cli.backup.Manifest.DataFile;
@@ -10,6 +9,7 @@ import io.lockstep.cli.transfer.RowProgress;
 import io.lockstep.client.UrlOption;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.system.DurableFiles;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import java.io.ByteArrayOutputStream;

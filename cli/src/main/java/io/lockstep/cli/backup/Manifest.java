@@ -1,13 +1,12 @@
 package io.lockstep.cli.backup;
 
-import static io.lockstep.runtime.system.DurableFiles.syncPath;
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.lockstep.runtime.system.DurableFiles.syncPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -81,6 +80,4 @@ record Manifest(
     long countRows() {
         return dataFiles.stream().mapToLong(DataFile::rowCount).sum();
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package io.lockstep.cli.cluster;
 
-import io.lockstep.runtime.system.DurableFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -11,6 +10,7 @@ import io.lockstep.cli.node.DataLossOption;
 import io.lockstep.cli.node.NodeCommand;
 import io.lockstep.cli.node.PropertyFiles;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.system.DurableFiles;
 import io.lockstep.server.MemoryPlan;
 import java.io.IOException;
 import java.nio.file.Files;

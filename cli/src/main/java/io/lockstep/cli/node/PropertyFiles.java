@@ -1,7 +1,7 @@
 package io.lockstep.cli.node;
 
-import io.lockstep.runtime.system.DurableFiles;
 import com.google.common.base.CharMatcher;
+import io.lockstep.runtime.system.DurableFiles;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.StringReader;

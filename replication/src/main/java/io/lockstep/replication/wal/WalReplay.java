@@ -1,9 +1,9 @@
 package io.lockstep.replication.wal;
 
-import java.nio.ByteBuffer;
 import io.lockstep.replication.wal.WalFormat.Frame;
 import io.lockstep.runtime.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -23,7 +23,7 @@ final class WalReplay {
     private final WalFormat.RecordVisitor visitor;
     private final NavigableMap<Integer, Integer> segmentSizes = new TreeMap<>();
     private long lastSequence;
-private ByteBuffer lastFrameBytes = ByteBuffer.allocate(0);
+    private ByteBuffer lastFrameBytes = ByteBuffer.allocate(0);
 
     /** The valid bytes of each segment by id, and the sequence number of the last frame. */
     record Result(NavigableMap<Integer, Integer> segmentSizes, long lastSequence) {}
@@ -60,7 +60,7 @@ private ByteBuffer lastFrameBytes = ByteBuffer.allocate(0);
             }
             WalFormat.readRecords(bytes, segmentId, frame, visitor);
             lastSequence = frame.sequence();
-lastFrameBytes = ByteBuffer.wrap(bytes, offset, frame.length());
+            lastFrameBytes = ByteBuffer.wrap(bytes, offset, frame.length());
             offset += frame.length();
             segmentSizes.put(segmentId, offset);
         }
@@ -99,7 +99,7 @@ lastFrameBytes = ByteBuffer.wrap(bytes, offset, frame.length());
                 try (DiskFile file = directory.openSegment(segmentId)) {
                     file.truncate(segmentSizes.lastEntry().getValue());
                     file.write(lastFrameBytes.position(), lastFrameBytes);
-file.sync();
+                    file.sync();
                 }
             }
         }

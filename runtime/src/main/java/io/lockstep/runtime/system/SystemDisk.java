@@ -3,9 +3,9 @@ package io.lockstep.runtime.system;
 import static io.lockstep.runtime.system.DurableFiles.createDirectories;
 import static io.lockstep.runtime.system.DurableFiles.syncParent;
 import static io.lockstep.runtime.system.DurableFiles.syncPath;
-import com.google.common.io.MoreFiles;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.MoreFiles;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.os.CachedFileReader;

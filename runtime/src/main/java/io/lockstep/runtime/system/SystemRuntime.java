@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Ints;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.Disk;
@@ -21,6 +23,7 @@ import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.Iterator;
@@ -41,6 +44,12 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     private static final int BLOCKING_THREAD_COUNT = 48;
     private static final int BACKGROUND_THREAD_COUNT = 16;
     private static final int HALT_EXIT_CODE = 70;
+
+    /** File descriptors that clients cannot take from files and peers: this many, or half of a lower limit. */
+    private static final long MAX_RESERVED_DESCRIPTORS = 8192;
+
+    /** Client sockets that can get no session, so that a full node can still send refusals and receive cancel requests. */
+    private static final int REFUSAL_SOCKET_COUNT = 32;
 
     private final List<SystemEventLoop> loops;
     private final ExecutorService blockingExecutor = startPool("blocking-", BLOCKING_THREAD_COUNT);
@@ -96,9 +105,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
             Function<Connection, ConnectionHandler> acceptor)
             throws IOException {
         Iterator<Integer> nextLanes = Iterators.cycle(lanes);
-        return Sockets.listen(loops.getLast(), address, channel -> {
+        int maxSocketCount = computeMaxClientSocketCount();
+        return Sockets.listen(loops.getLast(), address, maxSocketCount, (channel, openCount) -> {
+            boolean exceedsLimit = openCount > maxSocketCount - REFUSAL_SOCKET_COUNT;
             int lane = nextLanes.next();
-            channel.pipeline().addLast(new ClientChannel(channel, lane, loop(lane), tls, acceptor));
+            channel.pipeline().addLast(new ClientChannel(channel, lane, loop(lane), tls, exceedsLimit, acceptor));
             var _ = network.loop(lane).io().register(channel);
         });
     }
@@ -158,6 +169,12 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         blockingExecutor.shutdownNow();
         backgroundExecutor.shutdownNow();
         handshakeExecutor.shutdownNow();
+    }
+
+    private static int computeMaxClientSocketCount() {
+        long limit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        return Ints.saturatedCast(limit - Math.min(limit / 2, MAX_RESERVED_DESCRIPTORS));
     }
 
     /** Starts all threads at once, so that {@link ThreadScheduling} finds them. */

@@ -31,6 +31,13 @@ public final class HttpService {
             "/uplot.js", new Asset(CHART_LIBRARY + "uPlot.iife.min.js", "text/javascript"),
             "/uplot.css", new Asset(CHART_LIBRARY + "uPlot.min.css", "text/css"));
 
+    /** Bounds the file descriptors that unauthenticated clients can take, and for how long. */
+    private static final Map<String, String> SERVER_LIMITS = Map.of(
+            "jdk.httpserver.maxConnections", "64",
+            "sun.net.httpserver.maxIdleConnections", "32",
+            "sun.net.httpserver.maxReqTime", "10",
+            "sun.net.httpserver.maxRspTime", "60");
+
     private record Asset(String resourceName, String contentType) {}
 
     private HttpService() {}
@@ -42,6 +49,7 @@ public final class HttpService {
             BooleanSupplier readiness,
             PrometheusMeterRegistry metrics)
             throws IOException {
+        SERVER_LIMITS.forEach(System.getProperties()::putIfAbsent);
         HttpServer server = createServer(httpAddress, tls);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.createContext(

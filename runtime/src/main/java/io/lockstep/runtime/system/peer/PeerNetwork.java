@@ -79,7 +79,8 @@ public final class PeerNetwork extends AbstractNetwork {
             // Deriving the certificate takes long enough to cause elections if it ran on a loop.
             settings.secret().tlsContexts();
         }
-        return Sockets.listen(loops.getFirst(), address, channel -> PeerAcceptor.accept(this, channel));
+        return Sockets.listen(
+                loops.getFirst(), address, Integer.MAX_VALUE, (channel, _) -> PeerAcceptor.accept(this, channel));
     }
 
     LargeArrays largeArrays() {

@@ -30,6 +30,7 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
     private final int lane;
     private final EventLoop loop;
     private final @Nullable ClientEncryption tls;
+    private final boolean exceedsLimit;
     private final Function<Connection, ConnectionHandler> acceptor;
     private @Nullable ConnectionHandler handler;
 
@@ -38,11 +39,13 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
             int lane,
             EventLoop loop,
             @Nullable ClientEncryption tls,
+            boolean exceedsLimit,
             Function<Connection, ConnectionHandler> acceptor) {
         this.channel = channel;
         this.lane = lane;
         this.loop = loop;
         this.tls = tls;
+        this.exceedsLimit = exceedsLimit;
         this.acceptor = acceptor;
         channel.config().setWriteBufferWaterMark(OUTPUT_LIMITS);
     }
@@ -75,6 +78,11 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
     @Override
     public boolean isLoopback() {
         return Sockets.isLoopback(channel);
+    }
+
+    @Override
+    public boolean exceedsDescriptorLimit() {
+        return exceedsLimit;
     }
 
     @Override

@@ -3,8 +3,6 @@ package io.lockstep.runtime.system.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
@@ -17,7 +15,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Creates TCP channels on epoll where it is available, and on NIO elsewhere. */
 public final class Sockets {
@@ -36,17 +34,22 @@ public final class Sockets {
         return configure(Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
     }
 
-    /** Passes each accepted channel, not yet registered, to {@code acceptor}, and returns the bound address. */
-    public static InetSocketAddress listen(SystemEventLoop loop, InetSocketAddress address, Consumer<Channel> acceptor)
+    /**
+     * Returns the bound address.
+     *
+     * @param acceptor must register each accepted channel; it also gets the number of open ones
+     */
+    public static InetSocketAddress listen(
+            SystemEventLoop loop, InetSocketAddress address, int maxOpenCount, ObjIntConsumer<Channel> acceptor)
             throws IOException {
         Channel server = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
         server.config().setOption(ChannelOption.SO_REUSEADDR, true);
-        server.pipeline().addLast(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object accepted) {
-                acceptor.accept(configure((Channel) accepted));
-            }
-        });
+        server.pipeline()
+                .addLast(new SocketAcceptor(
+                        server,
+                        loop,
+                        maxOpenCount,
+                        (channel, openCount) -> acceptor.accept(configure(channel), openCount)));
         loop.io().register(server).syncUninterruptibly();
         ChannelFuture bound = server.bind(address).awaitUninterruptibly();
         if (!bound.isSuccess()) {
