@@ -15,14 +15,32 @@ import org.jspecify.annotations.Nullable;
  * foreign keys at the end of the statement, which may take several calls.
  */
 final class RowWriter {
-    private record AddedChild(Reference reference, TableRow row) {}
+    /** A row of {@code table} that is a child or a parent in {@code reference}. Null {@code values} are decoded on demand. */
+    private record RelatedRow(
+            Reference reference,
+            CompiledTable table,
+            ByteKey key,
+            byte[] encoded,
+            Object @Nullable [] values,
+            boolean cascades) {
+        RelatedRow(Reference reference, CompiledTable table, TableRow row, boolean cascades) {
+            this(reference, table, row.key(), row.encoded(), row.values(), cascades);
+        }
 
-    private record RemovedParent(Reference reference, TableRow row, boolean cascades) {}
+        /** Keeps only the bytes that the write set also holds and accounts for. */
+        RelatedRow withoutValues() {
+            return new RelatedRow(reference, table, key, encoded, null, cascades);
+        }
+
+        Object[] getValues() {
+            return values != null ? values : table.decodeRow(key, encoded).values();
+        }
+    }
 
     /** The referential actions and checks that wait for the end of the statement. */
     static final class DeferredActions {
-        private final List<AddedChild> addedChildren = new ArrayList<>();
-        private final List<RemovedParent> removedParents = new ArrayList<>();
+        private final List<RelatedRow> addedChildren = new ArrayList<>();
+        private final List<RelatedRow> removedParents = new ArrayList<>();
     }
 
     private final StatementContext context;
@@ -53,7 +71,7 @@ final class RowWriter {
         }
         for (Reference reference : table.outgoingReferences()) {
             if (needsParent(reference, before, after)) {
-                deferred.addedChildren.add(new AddedChild(reference, after));
+                deferred.addedChildren.add(new RelatedRow(reference, table, after, false));
             }
         }
     }
@@ -65,8 +83,9 @@ final class RowWriter {
 
     /** Ends a call that is not the statement's last. Only the children whose parent may still follow stay unchecked. */
     void suspendStatement() {
-        deferred.addedChildren.removeIf(
-                child -> !isParentMissing(child.reference(), child.row().values()));
+        deferred.addedChildren.removeIf(child -> !isParentMissing(child.reference(), child.getValues()));
+        deferred.addedChildren.replaceAll(RelatedRow::withoutValues);
+        deferred.removedParents.replaceAll(RelatedRow::withoutValues);
         writeSet.suspendStatement(deferred);
     }
 
@@ -78,24 +97,22 @@ final class RowWriter {
         }
         // A cascade appends to the list.
         for (int i = 0; i < deferred.removedParents.size(); i++) {
-            RemovedParent parent = deferred.removedParents.get(i);
+            RelatedRow parent = deferred.removedParents.get(i);
             if (parent.cascades()) {
                 findChildren(parent, Integer.MAX_VALUE)
                         .forEach(child -> delete(parent.reference().child(), child));
             }
         }
-        for (RemovedParent parent : deferred.removedParents) {
+        for (RelatedRow parent : deferred.removedParents) {
             if (!parent.cascades()
-                    && context.rows().get(parent.row().key()) == null
+                    && context.rows().get(parent.key()) == null
                     && !findChildren(parent, 1).isEmpty()) {
-                throw ConstraintErrors.createStillReferenced(
-                        parent.reference(), parent.row().values(), context);
+                throw ConstraintErrors.createStillReferenced(parent.reference(), parent.getValues(), context);
             }
         }
-        for (AddedChild child : deferred.addedChildren) {
-            if (isParentMissing(child.reference(), child.row().values())) {
-                throw ConstraintErrors.createMissingParent(
-                        child.reference(), child.row().values(), context);
+        for (RelatedRow child : deferred.addedChildren) {
+            if (isParentMissing(child.reference(), child.getValues())) {
+                throw ConstraintErrors.createMissingParent(child.reference(), child.getValues(), context);
             }
         }
     }
@@ -114,7 +131,7 @@ final class RowWriter {
                 throw ConstraintErrors.createReferencedAcrossShards(reference);
             }
             boolean cascades = isDeletion && reference.definition().onDelete() == ForeignKey.DeleteAction.CASCADE;
-            deferred.removedParents.add(new RemovedParent(reference, row, cascades));
+            deferred.removedParents.add(new RelatedRow(reference, table, row, cascades));
         }
     }
 
@@ -154,14 +171,15 @@ final class RowWriter {
     }
 
     /** Scans the children under the longest prefix that their primary key shares with the foreign key. */
-    private List<TableRow> findChildren(RemovedParent parent, int maxRowCount) {
+    private List<TableRow> findChildren(RelatedRow parent, int maxRowCount) {
+        Object[] parentValues = parent.getValues();
         Reference reference = parent.reference();
         int[] parentColumns = reference.parent().primaryKey();
         int mismatch = Arrays.mismatch(reference.columns(), reference.child().primaryKey());
         byte[] prefix = KeyCodec.encodeColumns(
-                parent.row().values(), mismatch < 0 ? parentColumns : Arrays.copyOf(parentColumns, mismatch));
-        byte[] parentKey = parent.row().copyPrimaryKey();
-        context.setShardKey(KeyCodec.encodeValue(parent.row().values()[parentColumns[0]]));
+                parentValues, mismatch < 0 ? parentColumns : Arrays.copyOf(parentColumns, mismatch));
+        byte[] parentKey = KeyCodec.encodeColumns(parentValues, parentColumns);
+        context.setShardKey(KeyCodec.encodeValue(parentValues[parentColumns[0]]));
         RowCollector children = new RowCollector();
         RowFinder.scanPrefix(reference.child(), context, prefix, row -> {
             if (Arrays.equals(KeyCodec.encodeColumns(row.values(), reference.columns()), parentKey)) {

@@ -191,15 +191,12 @@ final class ModificationBinder {
         }
         conjuncts.addAll(hoister.hoistAll(residual));
         Expression filter = Expressions.combineConjuncts(conjuncts);
+        List<WritePlan.Assignment> changes =
+                Plans.mapAll(assignments, assignment -> assignment.mapValue(hoister::hoist));
         List<Expression> outputs = hoister.hoistReturning(returning.values());
         return assignments.isEmpty()
                 ? new WritePlan.Delete(table.id(), keyValues.getFirst(), filter, outputs)
-                : new WritePlan.Update(
-                        table.id(),
-                        keyValues.getFirst(),
-                        filter,
-                        Plans.mapAll(assignments, assignment -> assignment.mapValue(hoister::hoist)),
-                        outputs);
+                : new WritePlan.Update(table.id(), keyValues.getFirst(), filter, changes, outputs);
     }
 
     private static List<Expression> removeVolatile(List<Expression> conjuncts) {

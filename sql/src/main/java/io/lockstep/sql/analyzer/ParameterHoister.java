@@ -48,7 +48,9 @@ final class ParameterHoister {
         if (expression instanceof Expression.Column column) {
             return column.index() < tableWidth ? column : addParameter(column);
         }
-        if (!hasColumns(expression)) {
+        // A call such as random() stays on the shard, which evaluates it for each row.
+        boolean variesOnShard = Expressions.isVolatile(expression) && !needsGatewayPerRow(expression);
+        if (!hasColumns(expression) && !variesOnShard) {
             return ScanQuery.isPortable(expression) ? expression : addParameter(expression);
         }
         if (!needsGateway(expression)) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a subquery by running its plan with the outer values as literals, so that scans can use them as keys. It
- * keeps the last result, which makes an uncorrelated subquery run once.
+ * keeps the last result, which makes an uncorrelated subquery run once. A volatile, correlated one runs for each row.
  */
 final class SubqueryEvaluator implements Evaluator {
     /** Creating the operators costs about as much as this many row operations. */
@@ -30,6 +30,8 @@ final class SubqueryEvaluator implements Evaluator {
     private final OperatorFactory operators;
     private final OperatorMemory memory;
     private final List<@Nullable Object> values = new ArrayList<>();
+    private final boolean isVolatile;
+    private Object @Nullable [] currentRow;
     private Object @Nullable [] currentArguments;
     private @Nullable Operator running;
     private @Nullable Object result;
@@ -40,13 +42,17 @@ final class SubqueryEvaluator implements Evaluator {
         this.subquery = subquery;
         this.arguments = arguments;
         this.operators = operators;
+        this.isVolatile = Expressions.isVolatile(subquery);
         this.memory = task.createReservation();
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // The same row object is evaluated again after a suspension.
     public @Nullable Object evaluate(Object[] row, EvaluationContext context) {
         Object[] outerValues = Evaluator.evaluateAll(arguments, row, context);
-        if (running == null && !Arrays.deepEquals(outerValues, currentArguments)) {
+        boolean isOutdated = !Arrays.deepEquals(outerValues, currentArguments) || (isVolatile && row != currentRow);
+        if (running == null && isOutdated) {
+            currentRow = row;
             task.chargeWork(START_WORK_UNITS);
             memory.release();
             running = operators.createOperator(bindOuterValues(subquery.plan(), outerValues));

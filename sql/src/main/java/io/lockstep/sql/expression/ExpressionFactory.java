@@ -84,13 +84,13 @@ public final class ExpressionFactory {
                 value.type());
     }
 
-    /** NULLIF has the type of its operator's left operand, and floats and timestamps have operators for mixed types. */
+    /** NULLIF has the type of its operator's left operand, and some types have operators with other types. */
     private Expression coerceNullIfResult(Expression left, SqlType compared) {
         SqlType type = left.type();
         if (type.isPadded() && compared.kind() == TypeKind.BPCHAR) {
             return left;
         }
-        if (type.is(TypeKind.REAL) || type.is(TypeKind.DATE) || type.is(TypeKind.TIMESTAMP)) {
+        if (type.is(TypeKind.REAL) || type.is(TypeKind.DATE) || type.is(TypeKind.TIMESTAMP) || type.is(TypeKind.NAME)) {
             return left;
         }
         if (compared.is(TypeKind.TEXT) || compared.is(TypeKind.VARCHAR)) {
@@ -224,7 +224,11 @@ public final class ExpressionFactory {
 
     /** Returns {@code CASE operand WHEN candidate THEN result ...}, which evaluates {@code operand} once. */
     public Expression createSimpleCase(
-            Expression operand, List<Expression> candidates, List<Expression> results, @Nullable Expression otherwise) {
+            Expression operand, List<Expression> values, List<Expression> results, @Nullable Expression otherwise) {
+        List<Expression> candidates = values.stream()
+                .map(value -> createComparison(ComparisonOperator.EQUAL, operand, value)
+                        .right())
+                .toList();
         SqlType type = candidates.stream()
                 .map(Expression::type)
                 .reduce(operand.type(), (left, right) -> getComparisonType(ComparisonOperator.EQUAL, left, right));
