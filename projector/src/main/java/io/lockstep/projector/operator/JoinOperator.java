@@ -33,7 +33,7 @@ public final class JoinOperator extends BufferingOperator {
     private final StepContext context;
     private final Side left;
     private final Side right;
-    private final @Nullable Evaluator residual;
+    private final @Nullable RowEvaluation<Boolean> residual;
     private final int columnCount;
     private final ByteWriter buffer = new ByteWriter();
     private boolean isRightComplete;
@@ -43,7 +43,9 @@ public final class JoinOperator extends BufferingOperator {
         this.context = context;
         this.left = new Side(left, new MultisetTable(state), new MultisetTable(state), 0);
         this.right = new Side(right, new MultisetTable(state), new MultisetTable(state), left.columnCount());
-        this.residual = residual;
+        this.residual = residual == null
+                ? null
+                : new RowEvaluation<>(context, joined -> residual.test(joined, EvaluationContext.EMPTY));
         this.columnCount = left.columnCount() + right.columnCount();
     }
 
@@ -57,7 +59,7 @@ public final class JoinOperator extends BufferingOperator {
                 probe.finish();
                 probe = null;
             }
-            return PollResult.CHANGE;
+            return residual != null && residual.isPending() ? PollResult.PENDING : PollResult.CHANGE;
         }
         Side side = isRightComplete ? left : right;
         Operator input = side.input().operator();
@@ -108,9 +110,10 @@ public final class JoinOperator extends BufferingOperator {
         return output;
     }
 
-    private boolean satisfiesResidual(Object[] joined, long weight) {
+    /** Returns null if the operator has to wait for the result. */
+    private @Nullable Boolean testResidual(Object[] joined, long weight) {
         try {
-            return residual == null || residual.test(joined, EvaluationContext.EMPTY);
+            return residual == null ? Boolean.TRUE : residual.tryEvaluate(joined);
         } catch (SqlException e) {
             context.emitError(e.error(), weight);
             return false;
@@ -145,7 +148,11 @@ public final class JoinOperator extends BufferingOperator {
             long otherWeight = candidate.weight();
             Object[] joined = decodeStoredRow(other, candidate, extendWithNulls(side, row));
             long joinedWeight = Math.multiplyExact(weight, otherWeight);
-            if (satisfiesResidual(joined, joinedWeight)) {
+            Boolean isMatch = testResidual(joined, joinedWeight);
+            if (isMatch == null) {
+                return true;
+            }
+            if (isMatch) {
                 matchCount += otherWeight;
                 if (other.input().isPreserved()) {
                     updateNullExtension(candidate);

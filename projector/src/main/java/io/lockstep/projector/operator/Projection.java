@@ -7,6 +7,7 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +62,8 @@ public final class Projection {
             return computedBytes;
         }
         long totalBytes = computedBytes + Values.estimateValueBytes(output[column]);
-        context.countValue("a computed row", totalBytes);
+        context.checkValueSize("a computed row", totalBytes);
+        ValueCosts.chargeValue(output[column], 1);
         return totalBytes;
     }
 }

@@ -29,6 +29,12 @@ public final class SpineEncoder extends Operator {
     private final Object[] spineRow;
     private final Consumer<EncodedChange> sink;
     private final EncodedChange change = new EncodedChange();
+    private final RowEvaluation<Errors> evaluation;
+
+    private record Errors(
+            @Nullable SqlError keyError, @Nullable SqlError valueError) {
+        static final Errors NONE = new Errors(null, null);
+    }
 
     /** {@code input} produces the input of the spine's projection, and {@code viewPartition} takes a spine row. */
     public SpineEncoder(
@@ -38,6 +44,7 @@ public final class SpineEncoder extends Operator {
             ToIntFunction<Object[]> viewPartition,
             Consumer<EncodedChange> sink) {
         this.sink = sink;
+        this.evaluation = new RowEvaluation<>(context, this::computeSpineRow);
         this.context = context;
         this.input = input;
         this.viewPartition = viewPartition;
@@ -53,10 +60,14 @@ public final class SpineEncoder extends Operator {
     @Override
     public PollResult poll() {
         PollResult result;
-        while ((result = input.poll()) == PollResult.CHANGE) {
-            SqlError keyError = evaluateColumns(keyColumns);
+        while ((result = evaluation.isPending() ? PollResult.CHANGE : input.poll()) == PollResult.CHANGE) {
+            Errors errors = evaluation.tryEvaluate(input.row());
+            if (errors == null) {
+                return PollResult.PENDING;
+            }
+            SqlError keyError = errors.keyError();
             if (keyError == null) {
-                sendRow();
+                sendRow(errors.valueError());
             } else {
                 context.emitError(keyError, input.weight());
             }
@@ -66,8 +77,13 @@ public final class SpineEncoder extends Operator {
         return result;
     }
 
-    private void sendRow() {
-        SqlError error = evaluateColumns(otherColumns);
+    private Errors computeSpineRow(Object[] inputRow) {
+        SqlError keyError = evaluateColumns(keyColumns, inputRow);
+        SqlError valueError = keyError == null ? evaluateColumns(otherColumns, inputRow) : null;
+        return keyError == null && valueError == null ? Errors.NONE : new Errors(keyError, valueError);
+    }
+
+    private void sendRow(@Nullable SqlError error) {
         context.countValue("a row of the view", Values.estimateRowBytes(spineRow));
         change.reset(
                 viewPartition.applyAsInt(spineRow),
@@ -86,9 +102,9 @@ public final class SpineEncoder extends Operator {
         sink.accept(change);
     }
 
-    private @Nullable SqlError evaluateColumns(int[] columnIndexes) {
+    private @Nullable SqlError evaluateColumns(int[] columnIndexes, Object[] inputRow) {
         try {
-            columns.evaluateColumns(columnIndexes, input.row(), spineRow, context);
+            columns.evaluateColumns(columnIndexes, inputRow, spineRow, context);
             return null;
         } catch (SqlException e) {
             return e.error();

@@ -2,6 +2,9 @@ package io.lockstep.projector.operator;
 
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What the operators of a stage need from their scheduler. */
 public interface StepContext {
@@ -22,4 +25,13 @@ public interface StepContext {
 
     /** Counts a row or key that is about to be built, and fails the dataflow if it is too large for this node. */
     void countValue(String description, long byteCount);
+
+    /** Like {@link #countValue}, without counting. Thread-safe. */
+    void checkValueSize(String description, long byteCount);
+
+    /**
+     * Runs {@code work} off the loop, then one callback and another slice. Any failure but a {@link SqlException}, such
+     * as a lack of memory, may differ between replicas, so it fails the dataflow.
+     */
+    <T> void startComputation(Supplier<T> work, Consumer<T> onSuccess, Consumer<SqlException> onError);
 }

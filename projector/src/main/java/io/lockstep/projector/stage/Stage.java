@@ -3,6 +3,7 @@ package io.lockstep.projector.stage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.Operator;
@@ -14,12 +15,18 @@ import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one operator tree, one step per cut or per span of {@link MergedCuts}, in slices of bounded duration. */
 public final class Stage implements StepContext {
@@ -58,6 +65,13 @@ public final class Stage implements StepContext {
     private boolean hasFailed;
     private boolean isSliceOver;
     private int workCount;
+    private WorkMeter meter = WorkMeter.getCurrent();
+    private long sliceEndUnits;
+
+    /** Operators wait for each computation, so there is at most one. */
+    private Cancellable computation = Cancellable.NONE;
+
+    private @Nullable Throwable computationFailure;
     private long countedBytes;
     private long sliceEndBytes;
     private long sliceStartNanos;
@@ -142,6 +156,7 @@ public final class Stage implements StepContext {
     /** Must not be called from within a slice. */
     public void close() {
         services.scheduler().remove(this);
+        computation.cancel();
         inputs.forEach(StageInput::close);
         checkpointer.close();
         output.close();
@@ -157,7 +172,7 @@ public final class Stage implements StepContext {
             }
             isSliceOver |= workCount >= MAX_WORK_PER_SLICE || nowNanos - sliceStartNanos >= SLICE_NANOS;
         }
-        isSliceOver |= sumProcessedBytes() > sliceEndBytes;
+        isSliceOver |= sumProcessedBytes() > sliceEndBytes || meter.getTotalUnits() > sliceEndUnits;
         return isSliceOver;
     }
 
@@ -184,10 +199,31 @@ public final class Stage implements StepContext {
 
     @Override
     public void countValue(String description, long byteCount) {
+        checkValueSize(description, byteCount);
+        countedBytes += byteCount;
+    }
+
+    @Override
+    public void checkValueSize(String description, long byteCount) {
         if (byteCount > services.maxValueBytes()) {
             throw new ValueTooLargeException(description, byteCount, services.maxValueBytes());
         }
-        countedBytes += byteCount;
+    }
+
+    @Override
+    public <T> void startComputation(Supplier<T> work, Consumer<T> onSuccess, Consumer<SqlException> onError) {
+        computation = Computation.start(
+                services.scheduler().getLoop(),
+                work,
+                onSuccess.andThen(_ -> services.scheduler().wake()),
+                failure -> {
+                    if (failure instanceof SqlException error) {
+                        onError.accept(error);
+                    } else {
+                        computationFailure = failure;
+                    }
+                    services.scheduler().wake();
+                });
     }
 
     boolean isInStep() {
@@ -202,10 +238,15 @@ public final class Stage implements StepContext {
     Outcome runSlice() {
         workCount = 0;
         isSliceOver = false;
+        meter = WorkMeter.getCurrent();
+        sliceEndUnits = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
         sliceEndBytes = sumProcessedBytes() + MAX_BYTES_PER_SLICE;
         try {
             if (hasFailed) {
                 return Outcome.WAITING;
+            }
+            if (computationFailure != null) {
+                Throwables.throwIfUnchecked(computationFailure);
             }
             Outcome outcome = runSteps();
             if (sumProcessedBytes()

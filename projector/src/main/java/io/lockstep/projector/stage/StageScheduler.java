@@ -76,6 +76,10 @@ public final class StageScheduler {
         loop.schedule(delayNanos, task);
     }
 
+    EventLoop getLoop() {
+        return loop;
+    }
+
     long getNowNanos() {
         return loop.nowNanos();
     }

@@ -98,7 +98,12 @@ public sealed interface ShardMessage extends Message {
     }
 
     /** Answers a {@link ScanRequest} whose fragment has failed, as it would on every replica. */
-    record ScanFailure(SqlError error) implements ShardMessage {}
+    record ScanFailure(SqlError error, int refusedRowBytes) implements ShardMessage {
+        /** Creates a failure whose cause is not a row wider than {@link ScanRequest#maxRowBytes}. */
+        public ScanFailure(SqlError error) {
+            this(error, 0);
+        }
+    }
 
     /** Refuses a scan, for good if the replica has {@code expired} the position. */
     record ScanRefusal(boolean expired) implements ShardMessage {}

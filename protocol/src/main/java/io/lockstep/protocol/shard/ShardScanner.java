@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardMessage.PinPositions;
+import io.lockstep.protocol.shard.ShardMessage.ScanFailure;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Address;
@@ -54,6 +55,11 @@ public final class ShardScanner {
      *     the error of an expression in the request's fragment
      */
     public Cancellable scan(ScanRequest request, Consumer<ScanPage> onPage, Consumer<SqlError> onError) {
+        return fetchPage(request, onPage, failure -> onError.accept(failure.error()));
+    }
+
+    /** Like {@link #scan}, with the details of a failure. */
+    Cancellable fetchPage(ScanRequest request, Consumer<ScanPage> onPage, Consumer<ScanFailure> onError) {
         PageFetch fetch = new PageFetch(request, onPage, onError);
         fetch.send();
         return () -> fetch.attempt.cancel();
@@ -98,13 +104,13 @@ public final class ShardScanner {
     private final class PageFetch {
         private final ScanRequest request;
         private final Consumer<ScanPage> onPage;
-        private final Consumer<SqlError> onError;
+        private final Consumer<ScanFailure> onError;
         private final long startNanos = loop.nowNanos();
         private final Set<Integer> expiredNodeIds = new HashSet<>();
         private Cancellable attempt = Cancellable.NONE;
         private int nodeId;
 
-        PageFetch(ScanRequest request, Consumer<ScanPage> onPage, Consumer<SqlError> onError) {
+        PageFetch(ScanRequest request, Consumer<ScanPage> onPage, Consumer<ScanFailure> onError) {
             this.request = request;
             this.onPage = onPage;
             this.onError = onError;
@@ -127,8 +133,8 @@ public final class ShardScanner {
                 onPage.accept(page);
                 return;
             }
-            if (response instanceof ShardMessage.ScanFailure(SqlError error)) {
-                onError.accept(error);
+            if (response instanceof ScanFailure failure) {
+                onError.accept(failure);
                 return;
             }
             if (((ScanRefusal) response).expired()) {
@@ -137,16 +143,20 @@ public final class ShardScanner {
             failOver();
         }
 
+        private void fail(SqlError error) {
+            onError.accept(new ScanFailure(error));
+        }
+
         private void failOver() {
             int shardId = request.shardId();
             boolean timedOut = loop.nowNanos() - startNanos > UNAVAILABLE_AFTER_NANOS;
             if (expiredNodeIds.containsAll(ReplicaLocator.listReplicas(cluster, shardId))
                     || (timedOut && !expiredNodeIds.isEmpty())) {
-                onError.accept(new SqlError(
+                fail(new SqlError(
                         SqlState.SNAPSHOT_TOO_OLD,
                         "snapshot too old: shard " + shardId + " no longer has its state at index " + request.index()));
             } else if (timedOut) {
-                onError.accept(new SqlError(
+                fail(new SqlError(
                         SqlState.CANNOT_CONNECT_NOW,
                         "shard " + shardId + " has no reachable replica at index " + request.index()));
             } else {

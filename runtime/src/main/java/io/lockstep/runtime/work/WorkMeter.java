@@ -22,6 +22,9 @@ public final class WorkMeter {
     /** The most work that one step may do on an event loop. */
     public static final long BUDGET_UNITS = 1_000_000;
 
+    /** The budget on a blocking thread, for which other requests wait too. */
+    public static final long BLOCKING_BUDGET_UNITS = 16 * BUDGET_UNITS;
+
     private static final long UNITS_PER_ALLOCATED_BYTE = 2;
     private static final long UNLIMITED = Long.MAX_VALUE;
     private static final ThreadLocal<WorkMeter> CURRENT = ThreadLocal.withInitial(() -> new WorkMeter(null));
@@ -71,8 +74,12 @@ public final class WorkMeter {
 
     /** Runs {@code work} within a budget, and returns its result, or null if it was interrupted. */
     public static <T> @Nullable T tryWithinBudget(Supplier<T> work) {
+        return tryWithinBudget(BUDGET_UNITS, work);
+    }
+
+    public static <T> @Nullable T tryWithinBudget(long unitCount, Supplier<T> work) {
         WorkMeter meter = getCurrent();
-        long previousLimit = meter.startBudget();
+        long previousLimit = meter.startBudget(unitCount);
         try {
             return work.get();
         } catch (WorkInterruption interruption) {
@@ -134,9 +141,13 @@ public final class WorkMeter {
      * @return the argument for {@link #endBudget}, which belongs in a {@code finally} block
      */
     public long startBudget() {
+        return startBudget(BUDGET_UNITS);
+    }
+
+    private long startBudget(long unitCount) {
         long previousLimit = limitUnits;
         if (previousLimit == UNLIMITED) {
-            limitUnits = totalUnits + BUDGET_UNITS;
+            limitUnits = totalUnits + unitCount;
             allocatedBytes = 0;
         }
         return previousLimit;

@@ -6,17 +6,20 @@ import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.shard.state.OverlayScan;
 import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.FragmentExecution;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StorageException;
 import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,9 @@ final class PageReader implements StateSnapshot.ValueVisitor {
 
     /** The result of a read whose first row is wide. It is repeated on {@link ShardStore#wideRowReads}. */
     static final Message STARTS_WITH_WIDE_ROW = new Message() {};
+
+    /** The result of a read whose fragment exceeds the work budget. It is repeated as a computation. */
+    static final Message EXCEEDS_WORK_BUDGET = new Message() {};
 
     private final StateSnapshot snapshot;
     private final NavigableMap<byte[], Optional<byte[]>> images;
@@ -61,6 +67,16 @@ final class PageReader implements StateSnapshot.ValueVisitor {
     }
 
     Message readPage() {
+        return Objects.requireNonNullElse(
+                WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, this::readRows), EXCEEDS_WORK_BUDGET);
+    }
+
+    static Message convertFailure(ScanRequest request, Throwable failure) {
+        return new ShardMessage.ScanFailure(
+                SqlException.convertFailure(failure, "scan of shard " + request.shardId() + " failed"));
+    }
+
+    private Message readRows() {
         try {
             fragment = request.fragment() == null ? null : new FragmentExecution(request.fragment());
             if (request.access() == ScanRequest.Access.ONE_KEY) {
@@ -71,10 +87,12 @@ final class PageReader implements StateSnapshot.ValueVisitor {
             if (scannedBytes == 0 && refusedRowBytes > 0) {
                 return refusedRowBytes <= request.maxRowBytes()
                         ? STARTS_WITH_WIDE_ROW
-                        : new ShardMessage.ScanFailure(new SqlError(
-                                SqlState.OUT_OF_MEMORY,
-                                "row of " + refusedRowBytes + " bytes exceeds the scan's limit of "
-                                        + request.maxRowBytes() + " bytes"));
+                        : new ShardMessage.ScanFailure(
+                                new SqlError(
+                                        SqlState.OUT_OF_MEMORY,
+                                        "row of " + refusedRowBytes + " bytes exceeds the scan's limit of "
+                                                + request.maxRowBytes() + " bytes"),
+                                refusedRowBytes);
             }
             byte[] nextKey = getNextKey();
             return fragment == null
@@ -83,8 +101,7 @@ final class PageReader implements StateSnapshot.ValueVisitor {
         } catch (StorageException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError e) {
-            return new ShardMessage.ScanFailure(
-                    SqlException.convertFailure(e, "scan of shard " + request.shardId() + " failed"));
+            return convertFailure(request, e);
         }
     }
 
@@ -133,7 +150,14 @@ final class PageReader implements StateSnapshot.ValueVisitor {
             refusedRowBytes = length;
             return false;
         }
-        return !isFull();
+        if (isFull()) {
+            return false;
+        }
+        if (length > LargeArrays.MIN_BYTES && WorkMeter.getCurrent().isInComputation()) {
+            // Unlike the queue for wide rows, computations run concurrently.
+            ValueCosts.chargeEncodedRow(length);
+        }
+        return true;
     }
 
     @Override

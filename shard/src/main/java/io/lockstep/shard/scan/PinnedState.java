@@ -10,11 +10,13 @@ import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.work.Computation;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.storage.StateSnapshot;
+import io.lockstep.storage.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -126,11 +128,24 @@ final class PinnedState {
                 releaseIfUnused();
                 responder.accept(page);
             };
-            Consumer<Message> onFirstResult = result -> {
-                if (result.equals(PageReader.STARTS_WITH_WIDE_ROW)) {
-                    store.wideRowReads().submitLong(() -> readPage(source, request, true), onPage);
+            Consumer<Message> onBlockingResult = result -> {
+                if (result.equals(PageReader.EXCEEDS_WORK_BUDGET)) {
+                    var _ = Computation.startForRequest(
+                            loop, responder, () -> readPage(source, request, true), onPage, failure -> {
+                                if (failure instanceof StorageException e) {
+                                    store.haltOnFailure(e);
+                                }
+                                onPage.accept(PageReader.convertFailure(request, failure));
+                            });
                 } else {
                     onPage.accept(result);
+                }
+            };
+            Consumer<Message> onFirstResult = result -> {
+                if (result.equals(PageReader.STARTS_WITH_WIDE_ROW)) {
+                    store.wideRowReads().submitLong(() -> readPage(source, request, true), onBlockingResult);
+                } else {
+                    onBlockingResult.accept(result);
                 }
             };
             if (request.isSmall()) {

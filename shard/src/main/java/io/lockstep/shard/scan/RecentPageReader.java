@@ -34,8 +34,8 @@ final class RecentPageReader {
     }
 
     /**
-     * Starts a read at an index that {@code state} has applied, or returns false if it needs a pinned state. So does the
-     * result {@link PageReader#STARTS_WITH_WIDE_ROW}.
+     * Starts a read at an index that {@code state} has applied, or returns false if it needs a pinned state. So do the
+     * results {@link PageReader#STARTS_WITH_WIDE_ROW} and {@link PageReader#EXCEEDS_WORK_BUDGET}.
      */
     boolean tryScan(AppliedState state, ScanRequest request, Consumer<Message> responder) {
         if (!request.isSmall() || request.index() < state.writtenIndex() || runningReadCount == MAX_RUNNING_READS) {

@@ -68,7 +68,7 @@ public final class ScanService {
 
     private void scanApplied(ScanRequest request, Consumer<Message> responder) {
         Consumer<Message> onRecentPage = page -> {
-            if (!page.equals(PageReader.STARTS_WITH_WIDE_ROW)) {
+            if (!page.equals(PageReader.STARTS_WITH_WIDE_ROW) && !page.equals(PageReader.EXCEEDS_WORK_BUDGET)) {
                 responder.accept(page);
             } else if (closed || state.get().appliedPosition().index() < request.index()) {
                 responder.accept(new ScanRefusal(false));

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -25,6 +26,8 @@ import java.util.function.Supplier;
 final class Analysis {
     /** BETWEEN, IN, simple CASE, NULLIF and WITH repeat their operand, so nesting them multiplies a statement's size. */
     private static final int MAX_NODE_COUNT = 2_000_000;
+
+    private static final int BYTES_PER_NODE = 24;
 
     private final Catalog catalog;
     private final RelationResolver relations;
@@ -134,6 +137,7 @@ final class Analysis {
     }
 
     void addNodes(int count) {
+        WorkMeter.chargeMemory((long) BYTES_PER_NODE * count);
         nodeCount += count;
         if (nodeCount > MAX_NODE_COUNT) {
             throw new SqlException(

@@ -1,12 +1,14 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanFragment;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
@@ -41,6 +43,8 @@ public final class FragmentExecution {
     /** Consumes the row in the first {@code length} bytes of {@code bytes}. May throw {@link SqlException}. */
     public void addRow(byte[] bytes, int length) {
         Object[] row = decoder.decodeRow(bytes, 0, length);
+        // Decoding a long numeric records work, which takes effect only at a charge.
+        WorkMeter.chargeWork(0);
         if (filter.test(row, context)) {
             reducer.addRow(row, bytes, length);
         }
@@ -161,12 +165,13 @@ public final class FragmentExecution {
         @Override
         public void addRow(Object[] row, byte[] bytes, int length) {
             Object[] arguments = Evaluator.evaluateAll(inputs, row, context);
+            ValueCosts.chargeRow(arguments);
             GroupTable.Group group = groups.findGroup(arguments);
             if (group == null) {
                 group = groups.addGroup(arguments);
                 byteCount += Values.estimateRowBytes(arguments);
             }
-            var _ = groups.accumulateUnordered(group, arguments);
+            byteCount += groups.accumulateUnordered(group, arguments);
         }
 
         @Override

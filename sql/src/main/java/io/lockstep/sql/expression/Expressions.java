@@ -1,5 +1,6 @@
 package io.lockstep.sql.expression;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.function.CastRules;
 import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.function.Volatility;
@@ -20,10 +21,14 @@ public final class Expressions {
     public static final Expression TRUE = new Expression.Literal(true, SqlType.BOOLEAN);
     public static final Expression FALSE = new Expression.Literal(false, SqlType.BOOLEAN);
 
+    /** Every pass of the analyzer and the optimizer visits nodes through {@link #mapChildren}. */
+    private static final int UNITS_PER_NODE = 40;
+
     private Expressions() {}
 
     /** Returns {@code expression} with each direct child replaced by {@code mapper}'s result. */
     public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
+        WorkMeter.chargeWork(UNITS_PER_NODE);
         return switch (expression) {
             case Expression.Column _, Expression.Literal _, Expression.Parameter _, Expression.OuterReference _ ->
                 expression;

@@ -3,14 +3,14 @@ package io.lockstep.sql.function;
 import io.lockstep.runtime.work.WorkMeter;
 
 /** Finds a substring in linear time, where {@link String#indexOf(String)} may take the product of both lengths. */
-final class TextSearch {
+public final class TextSearch {
     /** Up to this length, the JDK's vectorized search is faster even in its worst case. */
     private static final int MAX_SHORT_LENGTH = 16;
 
     private TextSearch() {}
 
     /** Returns the first index of {@code part} in {@code text} at or after {@code fromIndex}, or -1. */
-    static int findIndex(String text, String part, int fromIndex) {
+    public static int findIndex(String text, String part, int fromIndex) {
         if (part.length() <= MAX_SHORT_LENGTH || part.length() > text.length() - fromIndex) {
             return text.indexOf(part, fromIndex);
         }

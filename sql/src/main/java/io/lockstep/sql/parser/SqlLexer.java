@@ -1,16 +1,26 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableList;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.function.TextSearch;
 import io.lockstep.sql.parser.Lexeme.Kind;
+import io.lockstep.sql.type.ValueCosts;
+import java.util.stream.IntStream;
 
 /** Splits text into tokens by the rules of the PostgreSQL manual's section "Lexical Structure". */
 final class SqlLexer {
     private static final int MAX_TEXT_LENGTH = 16 << 20;
+    private static final int UNITS_PER_TOKEN = 50;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final CharMatcher NONSTANDARD_OPERATOR_CHARACTERS = CharMatcher.anyOf("~!@#%^&|`?");
+
+    /** Half of the tokens of a long statement are punctuation, and share these. */
+    private static final ImmutableList<String> ASCII_STRINGS =
+            IntStream.range(0, 128).mapToObj(Character::toString).collect(ImmutableList.toImmutableList());
 
     private final String text;
     private int position;
@@ -23,10 +33,12 @@ final class SqlLexer {
                             "statement has %d characters; the limit is %d".formatted(text.length(), MAX_TEXT_LENGTH))
                     .withHint("Use COPY or a batch of parameterized statements.");
         }
+        ValueCosts.chargeValue(text, 0);
         this.text = text;
     }
 
     Lexeme readToken() {
+        WorkMeter.chargeWork(UNITS_PER_TOKEN);
         skipWhitespaceAndComments();
         tokenStart = position;
         if (position == text.length()) {
@@ -130,7 +142,7 @@ final class SqlLexer {
         }
         int contentStart = ++position;
         String delimiter = getTokenText();
-        int contentEnd = text.indexOf(delimiter, contentStart);
+        int contentEnd = TextSearch.findIndex(text, delimiter, contentStart);
         if (contentEnd < 0) {
             throw createError("unterminated dollar-quoted string");
         }
@@ -193,7 +205,9 @@ final class SqlLexer {
     }
 
     private String getTokenText() {
-        return text.substring(tokenStart, position);
+        return position == tokenStart + 1 && text.charAt(tokenStart) < ASCII_STRINGS.size()
+                ? ASCII_STRINGS.get(text.charAt(tokenStart))
+                : text.substring(tokenStart, position);
     }
 
     private Lexeme createToken(Kind kind, String value) {

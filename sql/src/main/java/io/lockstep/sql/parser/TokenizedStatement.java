@@ -1,10 +1,12 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.syntax.NestingLimit;
+import io.lockstep.sql.type.ValueCosts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,13 @@ import java.util.List;
 /** The tokens of one statement, with its brackets matched and its nesting limited. */
 final class TokenizedStatement {
     private static final int MAX_TOKEN_COUNT = 1_000_000;
+
+    /** The token itself, and its share of the syntax tree and the plans. */
+    private static final int BYTES_PER_TOKEN = 80;
+
+    /** The statement, and its string literals. */
+    private static final int TEXT_COPY_COUNT = 2;
+
     private static final ImmutableSet<String> QUERY_STARTS = Identifiers.splitWords("select with table");
     private static final ImmutableSet<String> QUERY_CONTINUATIONS =
             Identifiers.splitWords(") union intersect except order limit offset fetch for");
@@ -26,11 +35,13 @@ final class TokenizedStatement {
     TokenizedStatement(String text) {
         this.text = text;
         SqlLexer lexer = new SqlLexer(text);
+        ValueCosts.chargeValue(text, TEXT_COPY_COUNT);
         do {
             if (tokens.size() > MAX_TOKEN_COUNT) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "statement has more than " + MAX_TOKEN_COUNT + " tokens");
             }
+            WorkMeter.chargeMemory(BYTES_PER_TOKEN);
             tokens.add(lexer.readToken());
         } while (tokens.getLast().kind() != Lexeme.Kind.END);
         while (tokens.size() > 1 && tokens.get(tokens.size() - 2).is(";")) {
