@@ -29,7 +29,7 @@ record AuditContext(
         ViewClient views,
         ViewAuditClient replicas,
         AuditClient workers,
-        MemoryPool memory) {
+        AuditMemory memory) {
 
     ThrottledExecutor getExecutor(boolean isBackground) {
         return isBackground ? backgroundExecutor : detailedExecutor;

@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -31,8 +32,7 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     /** Paces the polls of a consumer that has started before this producer. */
     private static final long UNKNOWN_JOB_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-    /** About what a replica spends on one page of row hashes. */
-    private static final long REPLICA_PAGE_NANOS = MICROSECONDS.toNanos(200);
+    
 
     private final AuditContext context;
     private final Map<Long, Job> jobsById = new HashMap<>();
@@ -44,7 +44,10 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     @Override
     public void onRequest(Address sender, Message message, Consumer<Message> responder) {
         switch (message) {
-            case AuditMessage.RunJob request -> runJob(request, responder);
+            case AuditMessage.RunJob request -> findOrCreateJob(request, responder).ifPresent(job -> job.onPoll(responder));
+            case AuditMessage.AdmitJob(long jobId, AuditJob.DigestReference reference) ->
+                findOrCreateJob(new AuditMessage.RunJob(jobId, reference), responder).ifPresent(job -> job.onAdmissionPoll(reference, responder));
+            case AuditMessage.RenewLease(long jobId) -> Optional.ofNullable(jobsById.get(jobId)).ifPresent(Job::renewLease);
             case AuditMessage.CancelJob(long jobId) -> removeJob(jobId);
             case AuditMessage.FetchRows request -> fetchRows(request, responder);
             case AuditMessage.Ping _ -> responder.accept(new AuditMessage.Running());
@@ -52,7 +55,7 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
         }
     }
 
-    private void runJob(AuditMessage.RunJob request, Consumer<Message> responder) {
+    private Optional<Job> findOrCreateJob(AuditMessage.RunJob request, Consumer<Message> responder) {
         Job job = jobsById.get(request.jobId());
         if (job == null) {
             int limit = request.job() instanceof AuditJob.VerifyRelation ? MAX_RUNNING_AUDITS : MAX_RUNNING_JOBS;
@@ -60,13 +63,13 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
                 responder.accept(new AuditMessage.Failed(new SqlError(
                         SqlState.INSUFFICIENT_RESOURCES,
                         "an audit worker runs at most " + limit + " audits at a time")));
-                return;
+return Optional.empty();
             }
             job = new Job(request);
             jobsById.put(request.jobId(), job);
-            job.start();
-        }
-        job.onPoll(responder);
+            job.onTick();
+}
+return Optional.of(job);
     }
 
     private long countRunningJobs(Class<?> jobType) {
@@ -77,7 +80,9 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
 
     private void fetchRows(AuditMessage.FetchRows request, Consumer<Message> responder) {
         Job job = jobsById.get(request.jobId());
-        if (job == null || job.reference == null) {
+        if (job != null && job.outcome instanceof AuditMessage.Failed failed) {
+responder.accept(failed);
+} else if (job == null || job.reference == null) {
             // The request may have overtaken the job. If that never arrives, the coordinator cancels the consumer.
             Message response = request.pageIndex() == 0
                     ? new AuditMessage.Running()
@@ -92,7 +97,7 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
         Job job = jobsById.remove(jobId);
         if (job != null) {
             job.timer.cancel();
-            job.work.cancel();
+            job.stop();
         }
     }
 
@@ -103,46 +108,62 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
         private @Nullable ReferenceWorker reference;
         private Cancellable work = Cancellable.NONE;
         private Cancellable timer = Cancellable.NONE;
+        private @Nullable JobAdmission admission;
+        private boolean isStarted;
         private int idleTickCount;
 
         Job(AuditMessage.RunJob request) {
             this.request = request;
         }
 
-        void start() {
+        private void start() {
+isStarted = true;
             work = switch (request.job()) {
                 case AuditJob.VerifyRelation(int relationId) ->
                     OnDemandAudit.start(
                             context, relationId, audit -> finish(new AuditMessage.Finished(audit)), this::fail);
-                case AuditJob.DigestReplica job ->
-                    context.replicas()
-                            .computeDigests(
-                                    job.replica(),
-                                    job.columnCount(),
-                                    job.cut(),
-                                    job.bucketCount(),
-                                    () -> context.getExecutor(job.isBackground())
-                                            .computePauseNanos(REPLICA_PAGE_NANOS),
-                                    digests -> finish(new AuditMessage.Digested(digests.encode(), List.of())),
-                                    this::fail);
+                case AuditJob.DigestReplica job -> ReplicaDigestJob.start(context, job, this::finish, this::fail);
                 case AuditJob.DigestReference job -> {
                     reference = new ReferenceWorker(context, request.jobId(), job);
                     yield reference.start(this::finish, this::fail);
                 }
             };
-            onTick();
-        }
+}
 
         void onPoll(Consumer<Message> responder) {
             poll.setResponder(responder);
-            idleTickCount = 0;
+            renewLease();
             if (outcome != null) {
                 poll.sendResponse(outcome);
+            } else if (!isStarted) {
+                start();
             }
         }
 
-        private void onTick() {
+        void onAdmissionPoll(AuditJob.DigestReference job, Consumer<Message> responder) {
+            renewLease();
+            if (admission == null) {
+                admission = new JobAdmission(context, job);
+            }
+            admission.onPoll(responder);
+        }
+
+        void renewLease() {
+            idleTickCount = 0;
+        }
+
+        void stop() {
+            work.cancel();
+            if (admission != null) {
+                admission.release();
+            }
+        }
+
+        void onTick() {
             poll.sendKeepAlive();
+            if (admission != null) {
+                admission.onTick(this::preempt);
+            }
             if (reference != null) {
                 reference.sendKeepAlives();
             }
@@ -153,12 +174,21 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
             }
         }
 
+        private void preempt(SqlError error) {
+            stop();
+            fail(error);
+        }
+
         private void fail(SqlError error) {
             finish(new AuditMessage.Failed(error));
         }
 
         private void finish(Message result) {
             outcome = result;
+            if (reference == null) {
+                // The job stays for repeated polls, and must not keep its digests reachable meanwhile.
+                work = Cancellable.NONE;
+            }
             poll.sendResponse(result);
         }
     }

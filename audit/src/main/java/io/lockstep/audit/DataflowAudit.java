@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import io.lockstep.sql.SqlState;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.lockstep.protocol.audit.AuditMessage;
@@ -18,25 +19,28 @@ import java.util.function.Consumer;
 
 /** The state and the steps of a {@link RelationAudit} for one dataflow. */
 final class DataflowAudit {
-    private static final int TOTAL_BUCKET_COUNT = 1 << 16;
+    private static final int MAX_TOTAL_BUCKET_COUNT = 1 << 16;
     private static final int MAX_SAMPLED_REPLICAS = 3;
 
     private final AuditMode mode;
     private final int partitionCount;
     private final int bucketCount;
-    private final ReferenceQuery reference;
-    private final RowDigests expected;
+    
+    
     private final List<ReplicaCheck> checks = new ArrayList<>();
-    private Cancellable query = Cancellable.NONE;
-    private boolean isSampleComplete;
+    private RowDigests expected;
+private Cancellable query = Cancellable.NONE;
+    private ReferenceQuery reference;
+private boolean isSampleComplete;
 
-    DataflowAudit(AuditContext context, Dataflow dataflow, Cut cut, AuditMode mode) {
+    DataflowAudit(AuditContext context, Dataflow dataflow, Cut cut, AuditMode mode, long digestBytes) {
         DataflowDefinition definition = dataflow.definition();
         this.mode = mode;
         partitionCount = definition.viewPartitions();
-        bucketCount = TOTAL_BUCKET_COUNT / partitionCount;
-        reference = new ReferenceQuery(context, definition, cut, bucketCount, mode);
-        expected = RowDigests.createEmpty(bucketCount * partitionCount);
+        int digestCount = partitionCount + dataflow.viewNodeIds().stream().mapToInt(List::size).sum();
+        bucketCount = Math.clamp(digestBytes / RowDigests.BYTES_PER_BUCKET / digestCount, 1, MAX_TOTAL_BUCKET_COUNT / partitionCount);
+        reference = new ReferenceQuery(context, definition, cut, bucketCount, mode, false);
+expected = RowDigests.createEmpty(bucketCount * partitionCount);
         for (int partition = 0; partition < partitionCount; partition++) {
             for (int nodeId : dataflow.viewNodeIds().get(partition)) {
                 checks.add(new ReplicaCheck(
@@ -54,7 +58,15 @@ final class DataflowAudit {
     }
 
     void computeExpectedDigests(Runnable onDone, Consumer<SqlError> onError) {
-        query = reference.start(List.of(), result -> expected.addEncoded(result.digests()), onDone, onError);
+        query = reference.start(List.of(), result -> expected.addEncoded(result.digests()), onDone, error -> {
+            if (error.sqlState().equals(SqlState.OUT_OF_MEMORY) && !reference.isExclusive()) {
+                reference = reference.toExclusive();
+                expected = RowDigests.createEmpty(bucketCount * partitionCount);
+                computeExpectedDigests(onDone, onError);
+            } else {
+                onError.accept(error);
+            }
+        });
     }
 
     void compareDigests() {
@@ -81,10 +93,10 @@ final class DataflowAudit {
         query = reference.start(
                 List.copyOf(checksByBucket.keySet()),
                 result -> {
-                    for (AuditMessage.SampledRow sample : result.sampledRows()) {
+                    for (AuditMessage.ExpectedRow sample : result.sampledRows()) {
                         checksByBucket
                                 .get(sample.bucket())
-                                .forEach(check -> check.addExpectedRow(RowCodec.decode(sample.row())));
+                                .forEach(check -> check.addExpectedRow(sample.row()));
                     }
                 },
                 () -> {

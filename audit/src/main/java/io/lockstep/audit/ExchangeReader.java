@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.audit.AuditClient;
@@ -20,7 +21,10 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One worker's receiving side of an exchange. It requests or buffers one page of each producer at a time. */
+/**
+ * One worker's receiving side of an exchange. It requests or buffers one page of each producer at a time, and assembles
+ * rows that span pages for one producer at a time.
+ */
 final class ExchangeReader implements RowSource {
     static final SqlError WORKER_RESTARTED = new SqlError(SqlState.CANNOT_CONNECT_NOW, "an audit worker has restarted");
 
@@ -29,10 +33,13 @@ final class ExchangeReader implements RowSource {
     private final List<Producer> producers;
     private final Queue<Producer> readyProducers = new ArrayDeque<>();
     private final PageRequestSlot request = new PageRequestSlot();
-    private int unfinishedProducerCount;
+    private @Nullable Assembly assembly;
+private int unfinishedProducerCount;
     private boolean isStarted;
 
-    /** Creates a reader. {@code requestFactory} returns the request for a page index. */
+    private record Assembly(Producer producer, ByteBuffer packedRows) {}
+
+/** Creates a reader. {@code requestFactory} returns the request for a page index. */
     ExchangeReader(AuditClient client, List<Address> workers, LongFunction<AuditMessage.FetchRows> requestFactory) {
         this.client = client;
         this.requestFactory = requestFactory;
@@ -56,18 +63,24 @@ final class ExchangeReader implements RowSource {
     }
 
     private void deliverPage() {
-        if (!request.isWaiting() || readyProducers.isEmpty()) {
+        Producer producer = assembly == null ? readyProducers.peek() : assembly.producer();
+        if (!request.isWaiting() || producer == null || !readyProducers.remove(producer)) {
             return;
         }
-        Producer producer = readyProducers.remove();
         AuditMessage.ExchangePage page = requireNonNull(producer.lastPage);
         if (page.isLast()) {
             unfinishedProducerCount--;
         } else {
             producer.requestPage();
         }
-        request.deliverPage(new RowPage(
-                PackedRows.decodeLazily(page.packedRows(), RowCodec::decode), unfinishedProducerCount == 0));
+        if (assembly == null && page.remainingBytes() > 0) {
+            assembly = new Assembly(producer, ByteBuffer.allocate(page.packedRows().length + page.remainingBytes()));
+        }
+        byte[] packedRows = assembly == null ? page.packedRows() : assembly.packedRows().put(page.packedRows()).array();
+        if (page.remainingBytes() == 0) {
+            assembly = null;
+            request.deliverPage(new RowPage(PackedRows.decodeLazily(packedRows, RowCodec::decode), unfinishedProducerCount == 0));
+        }
     }
 
     private final class Producer {

@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.audit.AuditMessage;
@@ -18,26 +19,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's sending side of an exchange. It starts reading its input at the first request, and pauses while the
- * buffer of any consumer is full.
+ * buffer of any consumer is full. A wide row travels in several pages.
  */
 final class ExchangeWriter {
     private static final int PAGE_BYTES = 32 << 10;
-    private static final int MAX_BUFFER_BYTES = 256 << 10;
+    /** The limit of all channels together, unless each would get less than a page. */
+    private static final int MAX_BUFFER_BYTES = 768 << 10;
 
     private final long producerId;
     private final RowSource input;
+private final int columnCount;
+private final int maxChannelBytes;
     private final ToIntFunction<Object[]> partitioner;
     private final List<Channel> channels;
     private @Nullable SqlError failure;
     private boolean isFetching;
     private boolean isInputConsumed;
 
-    /** Creates a writer that sends each row to the consumer with the index that {@code partitioner} returns. */
-    ExchangeWriter(long producerId, RowSource input, int consumerCount, ToIntFunction<Object[]> partitioner) {
+    /** Creates a writer that sends the first {@code columnCount} values of each row to the consumer with the index that {@code partitioner} returns. */
+    ExchangeWriter(long producerId, RowSource input, int columnCount, int consumerCount, ToIntFunction<Object[]> partitioner) {
         this.producerId = producerId;
         this.input = input;
+this.columnCount = columnCount;
+this.maxChannelBytes = getMaxChannelBytes(consumerCount);
         this.partitioner = partitioner;
         this.channels = Stream.generate(Channel::new).limit(consumerCount).toList();
+    }
+
+    /** Returns the heap of one worker's buffers for both sides of an exchange. */
+    static long estimateHeapBytes(int workerCount) {
+        return 2L * workerCount * getMaxChannelBytes(workerCount);
     }
 
     void fetchRows(AuditMessage.FetchRows request, Consumer<Message> responder) {
@@ -60,12 +71,16 @@ final class ExchangeWriter {
         input.close();
     }
 
-    private void advance() {
+    private static int getMaxChannelBytes(int consumerCount) {
+return Math.clamp(MAX_BUFFER_BYTES / consumerCount, PAGE_BYTES, 8 * PAGE_BYTES);
+}
+
+private void advance() {
         channels.forEach(Channel::sendPageIfReady);
         if (failure == null
                 && !isFetching
                 && !isInputConsumed
-                && channels.stream().allMatch(channel -> channel.rows.size() < MAX_BUFFER_BYTES)) {
+                && channels.stream().allMatch(channel -> channel.rows.size() < maxChannelBytes)) {
             isFetching = true;
             input.fetch(this::partitionPage, this::fail);
         }
@@ -76,7 +91,7 @@ final class ExchangeWriter {
         isInputConsumed = page.isLast();
         try {
             for (Object[] row : page.rows()) {
-                PackedRows.append(channels.get(partitioner.applyAsInt(row)).rows, row);
+                PackedRows.append(channels.get(partitioner.applyAsInt(row)).rows, Arrays.copyOf(row, columnCount));
             }
         } catch (RuntimeException e) {
             failure = SqlException.convertFailure(e, "cannot compute the key of an exchange");
@@ -95,14 +110,20 @@ final class ExchangeWriter {
         private ByteWriter rows = new ByteWriter();
         private AuditMessage.@Nullable ExchangePage lastPage;
         private long sentPageCount;
+/** The part of {@link #rows} that has been sent. While it is not zero, the buffer is full and gets no row. */
+private int sentBytes;
 
         void sendPageIfReady() {
             if (failure != null) {
                 poll.sendResponse(new AuditMessage.Failed(failure));
             } else if (poll.isWaiting() && (isInputConsumed || rows.size() >= PAGE_BYTES)) {
-                lastPage = new AuditMessage.ExchangePage(producerId, rows.toByteArray(), isInputConsumed);
-                rows = isInputConsumed ? new ByteWriter() : rows;
-                rows.reset();
+                int end = Math.min(rows.size(), sentBytes + maxChannelBytes);
+                int remainingBytes = rows.size() - end;
+                lastPage = new AuditMessage.ExchangePage(producerId, Arrays.copyOfRange(rows.array(), sentBytes, end), remainingBytes, isInputConsumed && remainingBytes == 0);
+                sentBytes = remainingBytes == 0 ? 0 : end;
+                if (remainingBytes == 0) {
+                    rows.resetAndTrim(isInputConsumed ? 0 : 2 * maxChannelBytes);
+                }
                 sentPageCount++;
                 poll.sendResponse(lastPage);
             }

@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import io.lockstep.runtime.memory.MemoryReservation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,7 +23,8 @@ final class OnDemandAudit {
     private final Consumer<AuditRecord> onFinished;
     private final Consumer<SqlError> onError;
     private Cancellable step = Cancellable.NONE;
-    private int attemptCount;
+    private MemoryReservation memory;
+private int attemptCount;
     private boolean isCancelled;
 
     private OnDemandAudit(
@@ -31,15 +33,21 @@ final class OnDemandAudit {
         this.relationId = relationId;
         this.onFinished = onFinished;
         this.onError = onError;
+this.memory = context.memory().coordinators.createReservation();
     }
 
     static Cancellable start(
             AuditContext context, int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError) {
         OnDemandAudit audit = new OnDemandAudit(context, relationId, onFinished, onError);
-        audit.startAttempt();
+        audit.step = context.memory().coordinators.reserveWhenAvailable(context.memory().getDigestBytesPerAudit(), context.loop(), granted -> {
+            audit.memory = granted;
+            audit.step = Cancellable.NONE;
+            audit.startAttempt();
+        });
         return () -> {
             audit.isCancelled = true;
             audit.step.cancel();
+audit.memory.release();
         };
     }
 
@@ -58,14 +66,16 @@ final class OnDemandAudit {
 
     private void finish(AuditRecord audit) {
         step = Cancellable.NONE;
-        onFinished.accept(audit);
+        memory.release();
+onFinished.accept(audit);
     }
 
     private void retryOrFail(SqlError error) {
         if (RelationAudit.isTransient(error) && attemptCount < MAX_ATTEMPTS && !isCancelled) {
             step = context.loop().schedule(RETRY_DELAY_NANOS, this::startAttempt);
         } else {
-            onError.accept(error);
+            memory.release();
+onError.accept(error);
         }
     }
 }

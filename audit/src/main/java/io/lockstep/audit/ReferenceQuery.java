@@ -17,12 +17,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Computes the expected rows of a dataflow from its tables at one cut, on workers next to the shards. */
-record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut cut, int bucketCount, AuditMode mode) {
+/**
+ * Computes the expected rows of a dataflow from its tables at one cut, on workers next to the shards.
+ *
+ * @param isExclusive see {@link AuditJob.DigestReference}
+ */
+record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut cut, int bucketCount, AuditMode mode, boolean isExclusive) {
     /** A detailed audit uses several lanes of each node until it has this many workers. */
     private static final int TARGET_WORKER_COUNT = 6;
 
-    /** Passes the result of each worker to {@code onResult}. The caller pins {@code cut}. */
+    ReferenceQuery toExclusive() {
+return new ReferenceQuery(context, definition, cut, bucketCount, mode, true);
+}
+
+/** Passes the result of each worker to {@code onResult}. The caller pins {@code cut}. */
     Cancellable start(
             List<Integer> sampledBuckets,
             Consumer<AuditMessage.Digested> onResult,
@@ -37,7 +45,7 @@ record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut c
                 workerByShard.stream().map(workers::indexOf).toList(),
                 bucketCount,
                 sampledBuckets,
-                mode.isBackground());
+                mode.isBackground(), isExclusive);
         return context.workers().runReferenceJob(job, onResult, onEnd, onError);
     }
 
@@ -48,7 +56,7 @@ record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut c
                 .flatMap(shard -> shard.hostNodeIds().stream())
                 .distinct()
                 .count();
-        int laneCount = mode.isBackground()
+        int laneCount = mode.isBackground() || isExclusive
                 ? 1
                 : Math.clamp(TARGET_WORKER_COUNT / nodeCount, 1, AuditPlacement.WORKERS_PER_NODE);
         Multiset<Integer> assignedNodeIds = HashMultiset.create();

@@ -1,5 +1,12 @@
 package io.lockstep.audit;
 
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.expression.Expression;
+import java.util.concurrent.Executors;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.Values;
+import io.lockstep.protocol.view.SampledRow;
+import io.lockstep.sql.executor.RowPage;
 import com.google.common.primitives.Ints;
 import io.lockstep.protocol.audit.AuditJob;
 import io.lockstep.protocol.audit.AuditMessage;
@@ -31,8 +38,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one worker's {@link DistributedPlan} with the batch executor, and digests its rows. */
 final class ReferenceWorker {
-    /** The sampled rows travel in one message. */
-    private static final int MAX_SAMPLE_BYTES = 32 << 20;
+    /** The widest stored row that a job reads unless it is exclusive. */
+    private static final int MAX_SHARED_ROW_BYTES = 128 << 10;
+    /** The same for the rows that it computes. */
+    private static final int MAX_SHARED_RESULT_ROW_BYTES = 1 << 20;
+
+    private static final SqlError WIDE_ROW = new SqlError(SqlState.OUT_OF_MEMORY, "a row is too wide for an audit that shares its node");
+
 
     /** Between two pauses the CPU caches are lost, and a row operation takes 2 to 4 microseconds on a busy node. */
     private static final int BACKGROUND_SLICE_WORK_UNITS = 96;
@@ -46,9 +58,11 @@ final class ReferenceWorker {
     private final DistributedPlan plan;
     private final List<ExchangeWriter> writers = new ArrayList<>();
     private final BitSet sampledBuckets = new BitSet();
-    private final List<AuditMessage.SampledRow> sampledRows = new ArrayList<>();
+    private final List<AuditMessage.ExpectedRow> sampledRows = new ArrayList<>();
+private final SampledRow.Sampler sampler = new SampledRow.Sampler();
     private final ByteWriter scratch = new ByteWriter();
-    private long sampledByteCount;
+private boolean isCancelled;
+    
 
     ReferenceWorker(AuditContext context, long jobId, AuditJob.DigestReference job) {
         this.context = context;
@@ -57,6 +71,15 @@ final class ReferenceWorker {
         this.workerIndex = job.workers().indexOf(context.address());
         this.plan = new DistributedPlan(job.definition().plan(), workerIndex);
         job.sampledBuckets().forEach(sampledBuckets::set);
+    }
+
+    /** Returns the heap of one worker of a job that is not exclusive, besides that of its operators. */
+    static long estimateHeapBytes(AuditJob.DigestReference job) {
+        long exchangeCount = new DistributedPlan(job.definition().plan(), 0).exchanges().size();
+        TableScans.Prefetch prefetch = choosePrefetch(job);
+        return (long) job.bucketCount() * job.definition().viewPartitions() * RowDigests.BYTES_PER_BUCKET
+                + Math.max(1, exchangeCount) * prefetch.pageCount() * prefetch.pageBytes()
+                + exchangeCount * ExchangeWriter.estimateHeapBytes(job.workers().size());
     }
 
     /** Starts the work. Other workers can still fetch rows after {@code onDigested}, until it is cancelled. */
@@ -68,7 +91,8 @@ final class ReferenceWorker {
         Runnable onEnd = () -> onDigested.accept(new AuditMessage.Digested(digests.encode(), sampledRows));
         digestPages(rows, digests, onEnd, onError);
         return () -> {
-            rows.close();
+            isCancelled = true;
+rows.close();
             writers.forEach(ExchangeWriter::close);
         };
     }
@@ -82,20 +106,31 @@ final class ReferenceWorker {
     }
 
     private void digestPages(RowSource rows, RowDigests digests, Runnable onEnd, Consumer<SqlError> onError) {
-        rows.fetch(
-                page -> {
-                    page.rows().forEach(row -> digestRow(row, digests));
-                    if (sampledByteCount > MAX_SAMPLE_BYTES) {
-                        onError.accept(new SqlError(
-                                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                                "the sampled rows exceed " + MAX_SAMPLE_BYTES + " bytes"));
-                    } else if (page.isLast()) {
-                        onEnd.run();
-                    } else {
-                        digestPages(rows, digests, onEnd, onError);
+        rows.fetch(page -> digestPage(page, digests, page.isLast() ? onEnd : () -> digestPages(rows, digests, onEnd, onError), onError), onError);
+    }
+
+    private void digestPage(RowPage page, RowDigests digests, Runnable onDone, Consumer<SqlError> onError) {
+        Runnable digestRows = () -> {
+            page.rows().forEach(row -> digestRow(row, digests));
+            scratch.resetAndTrim(MAX_SHARED_ROW_BYTES);
+        };
+        if (!hasWideRow(page)) {
+            digestRows.run();
+            onDone.run();
+            return;
+        }
+        context.loop().runBlocking(Executors.callable(digestRows, true),
+                _ -> {
+                    if (!isCancelled) {
+                        onDone.run();
                     }
                 },
-                onError);
+                failure -> onError.accept(SqlException.convertFailure(failure, "cannot digest a row")));
+    }
+
+    /** A wide row ends its page. */
+    private static boolean hasWideRow(RowPage page) {
+        return !page.rows().isEmpty() && Values.estimateRowBytes(page.rows().getLast()) > MAX_SHARED_RESULT_ROW_BYTES;
     }
 
     private void digestRow(Object[] row, RowDigests digests) {
@@ -107,8 +142,7 @@ final class ReferenceWorker {
         int bucket = partition * job.bucketCount() + RowDigests.getBucket(rowHash, job.bucketCount());
         digests.addToBucket(bucket, rowHash, 1);
         if (sampledBuckets.get(bucket)) {
-            sampledRows.add(new AuditMessage.SampledRow(bucket, RowCodec.encode(row)));
-            sampledByteCount += sampledRows.getLast().row().length;
+            sampledRows.add(new AuditMessage.ExpectedRow(bucket, sampler.sampleRow(rowHash, () -> row)));
         }
     }
 
@@ -119,27 +153,36 @@ final class ReferenceWorker {
     }
 
     private ExchangeWriter createWriter(DistributedPlan.Exchange exchange) {
-        Evaluator key = exchange.key() == null ? null : ExpressionCompiler.compile(exchange.key());
+        // The executor computes the key as an extra column, because it keeps costly expressions off the event loop.
+        List<Expression> columns = new ArrayList<>(Plans.getColumnReferences(exchange.input()));
+        int columnCount = columns.size();
+        Expression key = exchange.key();
+        if (key != null) {
+            columns.add(key);
+        }
         int[] workerIndexByShard = Ints.toArray(job.workerIndexByShard());
         return new ExchangeWriter(
                 context.loop().random().nextLong(),
-                execute(exchange.input()),
+                execute(key == null ? exchange.input() : new Plan.Project(exchange.input(), columns)),
+                columnCount,
                 job.workers().size(),
-                row -> key == null
-                        ? 0
-                        : workerIndexByShard[
-                                getPartition(key.evaluate(row, EvaluationContext.EMPTY), workerIndexByShard.length)]);
+                row -> key == null ? 0 : workerIndexByShard[getPartition(row[columnCount], workerIndexByShard.length)]);
     }
 
     private RowSource execute(Plan fragment) {
         var resources = new ExecutionResources(
                 context.loop(),
                 context.runtime().disk(),
-                context.memory(),
+                context.memory().operators,
                 TuningConfig.DEFAULT,
                 context.getExecutor(job.isBackground()),
                 job.isBackground() ? BACKGROUND_SLICE_WORK_UNITS : DETAILED_SLICE_WORK_UNITS);
-        return new QueryExecution(fragment, EvaluationContext.EMPTY, this::openScan, resources);
+        RowSource rows = new QueryExecution(fragment, EvaluationContext.EMPTY, this::openScan, resources);
+        return job.isExclusive() ? rows : new NarrowRowSource(rows);
+    }
+
+    private static TableScans.Prefetch choosePrefetch(AuditJob.DigestReference job) {
+        return job.isBackground() ? TableScans.Prefetch.MINIMAL : TableScans.Prefetch.LOCAL;
     }
 
     private RowSource openScan(ScanQuery query) {
@@ -148,8 +191,7 @@ final class ReferenceWorker {
                             context.scanner(),
                             job.cut(),
                             PortableContext.NONE,
-                            shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
-                            job.isBackground() ? TableScans.Prefetch.MINIMAL : TableScans.Prefetch.LOCAL)
+                            shardId -> job.workerIndexByShard().get(shardId) == workerIndex, choosePrefetch(job))
                     .openScan(query);
         }
         int exchangeIndex = DistributedPlan.getExchangeIndex(query.scan());
@@ -157,5 +199,24 @@ final class ReferenceWorker {
                 context.workers(),
                 job.workers(),
                 pageIndex -> new AuditMessage.FetchRows(jobId, exchangeIndex, workerIndex, pageIndex));
+    }
+
+    /** Fails at the first page that has a wide row. Such a row ends its page. */
+    private record NarrowRowSource(RowSource input) implements RowSource {
+        @Override
+        public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
+            input.fetch(page -> {
+                if (hasWideRow(page)) {
+                    onError.accept(WIDE_ROW);
+                } else {
+                    onPage.accept(page);
+                }
+            }, onError);
+        }
+
+        @Override
+        public void close() {
+            input.close();
+        }
     }
 }

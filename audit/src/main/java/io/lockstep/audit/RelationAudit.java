@@ -68,17 +68,16 @@ final class RelationAudit {
         ClusterMetadata metadata = context.cluster().metadata();
         CatalogObject relation = metadata.catalog().findRelation(relationId);
         relationName = relation == null ? Integer.toString(relationId) : relation.name();
-        List<Dataflow> readable = metadata.dataflows().values().stream()
-                .filter(dataflow -> dataflow.definition().relationId() == relationId
-                        && !dataflow.definition().isChangeFeed()
+        List<Dataflow> readable = metadata.dataflows().listByRelation(relationId).stream().filter(dataflow -> !dataflow.definition().isChangeFeed()
                         && dataflow.isReadableAt(cut.number()))
                 .toList();
         skippingDataflows = readable.stream()
                 .filter(dataflow -> AuditCutChoice.skipsCut(dataflow, cut))
                 .toList();
-        dataflows = readable.stream()
+        long digestBytes = context.memory().getDigestBytesPerAudit() / Math.max(1, readable.size());
+dataflows = readable.stream()
                 .filter(dataflow -> !AuditCutChoice.skipsCut(dataflow, cut))
-                .map(dataflow -> new DataflowAudit(context, dataflow, cut, mode))
+                .map(dataflow -> new DataflowAudit(context, dataflow, cut, mode, digestBytes))
                 .toList();
         tablePin = context.scanner().pin(cut);
         viewPin = context.views().pinCut(cut.number());

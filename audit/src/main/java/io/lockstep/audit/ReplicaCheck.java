@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import io.lockstep.protocol.view.SampledRow;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -175,7 +176,7 @@ final class ReplicaCheck {
     }
 
     /** Adds an expected row of a sampled bucket. */
-    void addExpectedRow(Object[] row) {
+    void addExpectedRow(SampledRow row) {
         difference.addExpectedRow(row);
     }
 
@@ -196,6 +197,10 @@ final class ReplicaCheck {
                     subject + "unlisted rows differ in " + unsampledBucketCount + " hash buckets");
         }
         if (isSampleComplete) {
+            long unlistedRowCount = difference.countUnlistedRows();
+            if (unlistedRowCount > 0) {
+                findings.addFinding(unlistedRowCount, subject + unlistedRowCount + " unlisted rows differ");
+            }
             for (RowDifference.Entry entry : difference.listEntries()) {
                 findings.addFinding(
                         Math.abs(entry.surplus()),

@@ -1,5 +1,11 @@
 package io.lockstep.audit;
 
+import io.lockstep.storage.RowCodec;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import io.lockstep.protocol.view.SampledRow;
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
@@ -18,11 +24,17 @@ import java.util.stream.Collectors;
 
 /** The multiset difference between the rows that a replica serves and the expected rows. */
 final class RowDifference {
-    private static final int MAX_VALUE_LENGTH = 64;
+/** Each worker limits only its own part of the sample. */
+private static final int MAX_ROW_BYTES = 2 << 20;
 
-    private final Map<ByteKey, Entry> entries = new TreeMap<>();
+    
 
-    /** A row that the replica has {@code surplus} times too often, or lacks if that is negative. */
+    private final Map<Long, Long> surplusesByHash = new LinkedHashMap<>();
+private final Map<Long, byte[]> rowsByHash = new HashMap<>();
+
+    private long rowBytes;
+
+/** A row that the replica has {@code surplus} times too often, or lacks if that is negative. */
     record Entry(Object[] row, long surplus) {
         String describe(List<SqlType> types, List<SortKey> keys) {
             return "key " + formatColumns(types, Lists.transform(keys, SortKey::column))
@@ -36,27 +48,43 @@ final class RowDifference {
                             ? "NULL"
                             : TextFormat.format(row[column], types.get(column), ZoneOffset.UTC))
                     .map(text -> CharMatcher.javaIsoControl()
-                            .replaceFrom(Ascii.truncate(text, MAX_VALUE_LENGTH, "..."), ' '))
+                            .replaceFrom(Ascii.truncate(text, SampledRow.MAX_VALUE_LENGTH, "..."), ' '))
                     .collect(Collectors.joining(", ", "(", ")"));
         }
     }
 
-    void addActualRow(Object[] row) {
-        addEntry(new Entry(row, 1));
+    void addActualRow(SampledRow row) {
+        addSurplus(row, 1);
     }
 
-    void addExpectedRow(Object[] row) {
-        addEntry(new Entry(row, -1));
+    void addExpectedRow(SampledRow row) {
+        addSurplus(row, -1);
     }
 
-    Collection<Entry> listEntries() {
-        return entries.values();
+    /** Returns the differing rows whose values the sample has, in the order of those values. */
+    List<Entry> listEntries() {
+        return surplusesByHash.entrySet().stream()
+                .filter(entry -> rowsByHash.containsKey(entry.getKey()))
+                .map(entry -> new Entry(RowCodec.decode(requireNonNull(rowsByHash.get(entry.getKey()))), entry.getValue()))
+                .sorted(Comparator.comparing(entry -> new ByteKey(KeyCodec.encode(entry.row()))))
+                .toList();
     }
 
-    private void addEntry(Entry entry) {
-        entries.merge(new ByteKey(KeyCodec.encode(entry.row())), entry, (first, second) -> {
-            long surplus = first.surplus() + second.surplus();
-            return surplus == 0 ? null : new Entry(first.row(), surplus);
-        });
+    /** Returns the number of the other differing rows. */
+    long countUnlistedRows() {
+        return surplusesByHash.entrySet().stream()
+                .filter(entry -> !rowsByHash.containsKey(entry.getKey()))
+                .mapToLong(entry -> Math.abs(entry.getValue()))
+                .sum();
+    }
+
+    private void addSurplus(SampledRow row, long surplus) {
+        if (surplusesByHash.merge(row.hash(), surplus, Long::sum) == 0) {
+            surplusesByHash.remove(row.hash());
+            byte[] removed = rowsByHash.remove(row.hash());
+            rowBytes -= removed == null ? 0 : removed.length;
+        } else if (row.shortenedRow() != null && rowBytes < MAX_ROW_BYTES && rowsByHash.putIfAbsent(row.hash(), row.shortenedRow()) == null) {
+            rowBytes += row.shortenedRow().length;
+        }
     }
 }

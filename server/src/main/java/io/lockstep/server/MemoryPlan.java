@@ -27,7 +27,6 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** The memory pools of a node. Metrics and error messages name them in lower case. */
     public enum Pool {
-        AUDIT,
         CLIENT_MESSAGES,
         COMPUTATIONS,
         LARGE_ARRAYS,
@@ -77,7 +76,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
         public long getCapacityBytes(Pool pool) {
             return switch (pool) {
-                case AUDIT -> auditBytes();
+                
                 case CLIENT_MESSAGES -> Math.max(getBudget(Role.GATEWAY) / 4, 2L * PgConnection.MAX_MESSAGE_BYTES);
                 case COMPUTATIONS -> Math.max(getBudget(Role.GATEWAY) / 2, 104L << 20);
                 case LARGE_ARRAYS -> heapBytes() / 5;

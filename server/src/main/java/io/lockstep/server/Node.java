@@ -111,7 +111,7 @@ public final class Node {
             reporter.addCaughtUpCondition(projector::isCaughtUp);
         }
         LocalViews views = startViews(cluster, reporter);
-        AuditHost.start(runtime, cluster, createPool(MemoryPlan.Pool.AUDIT));
+        AuditHost.start(runtime, cluster, config.memory().auditBytes());
         gateway = new Gateway(
                 runtime,
                 cluster,

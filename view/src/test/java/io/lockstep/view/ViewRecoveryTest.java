@@ -1,5 +1,6 @@
 package io.lockstep.view;
 
+import io.lockstep.protocol.view.SampledRow;
 import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static io.lockstep.view.SimulatedViews.VIEW_NODE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -202,7 +203,7 @@ class ViewRecoveryTest {
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.computeDigests(
                         REPLICA, columnCount, 1, 16, () -> 0, onResult, ViewRecoveryTest::throwError));
-        List<Object[]> bucket = views.call(
+        List<SampledRow> bucket = views.call(
                 GATEWAY_NODE_ID,
                 (_, onResult) -> audit.readBucketRows(
                         REPLICA,

@@ -1,5 +1,9 @@
 package io.lockstep.protocol.audit;
 
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -76,7 +80,12 @@ public final class AuditClient {
     public <T extends AuditMessage> Cancellable runJob(
             Address worker, AuditJob job, Class<T> resultType, Consumer<T> onResult, Consumer<SqlError> onError) {
         long jobId = rpc.endpoint().loop().random().nextLong();
-        return pollWorker(worker, new AuditMessage.RunJob(jobId, job), resultType, onResult, onError);
+        Consumer<T> acknowledge = result -> {
+            // The worker would otherwise keep the result until its lease ends.
+            rpc.endpoint().send(worker, new AuditMessage.CancelJob(jobId));
+            onResult.accept(result);
+        };
+        return pollWorker(worker, new AuditMessage.RunJob(jobId, job), resultType, job instanceof AuditJob.DigestReplica ? acknowledge : onResult, onError);
     }
 
     /**
@@ -109,16 +118,40 @@ public final class AuditClient {
         private final List<Address> workers;
         private final AuditMessage.RunJob request;
         private final List<Cancellable> polls = new ArrayList<>();
+        private final AuditMessage.AdmitJob admission;
+        private final List<Address> admittedWorkers = new ArrayList<>();
         private final List<Address> finishedWorkers = new ArrayList<>();
         private Cancellable renewalTimer = Cancellable.NONE;
 
         ReferenceRun(AuditJob.DigestReference job) {
             workers = job.workers();
             request = new AuditMessage.RunJob(rpc.endpoint().loop().random().nextLong(), job);
-        }
+admission = new AuditMessage.AdmitJob(request.jobId(), job);
+}
 
         void start(Consumer<AuditMessage.Digested> onResult, Runnable onEnd, Consumer<SqlError> onError) {
             renewLeases();
+            Map<Integer, Address> firstWorkersByNodeId = new TreeMap<>();
+            workers.forEach(worker -> firstWorkersByNodeId.putIfAbsent(worker.nodeId(), worker));
+            admitRemaining(firstWorkersByNodeId.values().iterator(), () -> runWorkers(onResult, onEnd, onError), onError);
+        }
+
+        /** Every run reserves its nodes in the same order, so no two wait for each other. */
+        private void admitRemaining(Iterator<Address> remaining, Runnable onAdmitted, Consumer<SqlError> onError) {
+            if (!remaining.hasNext()) {
+                onAdmitted.run();
+                return;
+            }
+            admittedWorkers.add(remaining.next());
+            polls.add(pollWorker(admittedWorkers.getLast(), admission, AuditMessage.Admitted.class,
+                    _ -> admitRemaining(remaining, onAdmitted, onError),
+                    error -> {
+                        cancel();
+                        onError.accept(error);
+                    }));
+        }
+
+        private void runWorkers(Consumer<AuditMessage.Digested> onResult, Runnable onEnd, Consumer<SqlError> onError) {
             for (Address worker : workers) {
                 polls.add(pollWorker(
                         worker,
@@ -143,12 +176,17 @@ public final class AuditClient {
         void cancel() {
             renewalTimer.cancel();
             polls.forEach(Cancellable::cancel);
-            finishedWorkers.forEach(worker -> rpc.endpoint().send(worker, new AuditMessage.CancelJob(request.jobId())));
+            sendToLeaseHolders(new AuditMessage.CancelJob(request.jobId()));
+admittedWorkers.clear();
             finishedWorkers.clear();
         }
 
-        private void renewLeases() {
-            finishedWorkers.forEach(worker -> rpc.endpoint().send(worker, request));
+        private void sendToLeaseHolders(AuditMessage message) {
+Stream.concat(admittedWorkers.stream(), finishedWorkers.stream()).distinct().forEach(worker -> rpc.endpoint().send(worker, message));
+}
+
+private void renewLeases() {
+sendToLeaseHolders(new AuditMessage.RenewLease(request.jobId()));
             renewalTimer = rpc.endpoint().loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, this::renewLeases);
         }
     }

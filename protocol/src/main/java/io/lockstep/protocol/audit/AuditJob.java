@@ -22,6 +22,7 @@ public sealed interface AuditJob {
      * @param workerIndexByShard which of {@code workers} scans each shard
      * @param bucketCount the buckets of each view partition; those of all partitions are numbered consecutively
      * @param sampledBuckets the buckets whose rows are returned
+     * @param isExclusive whether the job runs alone on its nodes. Any other fails with 53200 when it meets a wide row.
      */
     record DigestReference(
             DataflowDefinition definition,
@@ -30,6 +31,6 @@ public sealed interface AuditJob {
             List<Integer> workerIndexByShard,
             int bucketCount,
             List<Integer> sampledBuckets,
-            boolean isBackground)
+            boolean isBackground, boolean isExclusive)
             implements AuditJob {}
 }

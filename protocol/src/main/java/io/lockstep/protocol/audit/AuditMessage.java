@@ -1,5 +1,6 @@
 package io.lockstep.protocol.audit;
 
+import io.lockstep.protocol.view.SampledRow;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.AuditRecord;
@@ -15,6 +16,14 @@ public sealed interface AuditMessage extends Message {
     /** Starts a job or asks for its outcome. The worker cancels it once the request is no longer repeated. */
     record RunJob(long jobId, AuditJob job) implements AuditMessage {}
 
+    /** Asks the first worker of each node to reserve memory for all workers of that node. It precedes {@link RunJob}, and has the same lease. */
+    record AdmitJob(long jobId, AuditJob.DigestReference job) implements AuditMessage {}
+
+    record Admitted() implements AuditMessage {}
+
+/** Keeps a job that its caller no longer polls. */
+record RenewLease(long jobId) implements AuditMessage {}
+
     record CancelJob(long jobId) implements AuditMessage {}
 
     /** Opens the connections between two nodes. The response is {@link Running}. */
@@ -28,14 +37,18 @@ public sealed interface AuditMessage extends Message {
     record Finished(AuditRecord audit) implements AuditMessage {}
 
     /** The outcome of the other jobs. {@code digests} are encoded {@link RowDigests}. */
-    record Digested(byte[] digests, List<SampledRow> sampledRows) implements AuditMessage {}
+    record Digested(byte[] digests, List<ExpectedRow> sampledRows) implements AuditMessage {}
 
-    /** An expected row in the {@code RowCodec} encoding. */
-    record SampledRow(int bucket, byte[] row) {}
+    record ExpectedRow(int bucket, SampledRow row) {}
 
     /** Asks another worker of a {@link AuditJob.DigestReference} for a page, and acknowledges the earlier ones. */
     record FetchRows(long jobId, int exchangeIndex, int consumerIndex, long pageIndex) implements AuditMessage {}
 
-    /** Answers {@link FetchRows}. {@code producerId} changes if the job has restarted on the sender. */
-    record ExchangePage(long producerId, byte[] packedRows, boolean isLast) implements AuditMessage {}
+    /**
+     * Answers {@link FetchRows}.
+     *
+     * @param producerId changes if the job has restarted on the sender
+     * @param remainingBytes how much of the following pages must be appended to {@code packedRows} to complete its last row
+     */
+    record ExchangePage(long producerId, byte[] packedRows, int remainingBytes, boolean isLast) implements AuditMessage {}
 }

@@ -14,7 +14,9 @@ import java.util.stream.IntStream;
  * one index key has millions of rows, and the digests of partitions add up to those of the view.
  */
 public record RowDigests(long[] hashSums, long[] rowCounts) {
-    public static RowDigests createEmpty(int bucketCount) {
+    public static final int BYTES_PER_BUCKET = 2 * Long.BYTES;
+
+public static RowDigests createEmpty(int bucketCount) {
         return new RowDigests(new long[bucketCount], new long[bucketCount]);
     }
 
@@ -47,7 +49,10 @@ public record RowDigests(long[] hashSums, long[] rowCounts) {
                 }
             }
         }
-        output.writeBytes(bytes, copiedEnd, end - copiedEnd);
+        if (copiedEnd == start) {
+return KeyCodec.hash(bytes, start, end - start);
+}
+output.writeBytes(bytes, copiedEnd, end - copiedEnd);
         return KeyCodec.hash(output.array(), outputStart, output.size() - outputStart);
     }
 

@@ -1,5 +1,9 @@
 package io.lockstep.protocol.view.client;
 
+import io.lockstep.storage.RowCodec;
+import io.lockstep.protocol.view.SampledRow;
+import io.lockstep.storage.PackedRows;
+import io.lockstep.runtime.codec.ByteWriter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -87,11 +91,14 @@ public final class ViewAuditClient {
             long cut,
             RowEncoding.BucketRows buckets,
             int maxRows,
-            Consumer<List<Object[]>> onSuccess,
+            Consumer<List<SampledRow>> onSuccess,
             Consumer<SqlError> onError) {
-        List<Object[]> rows = new ArrayList<>();
+        List<SampledRow> rows = new ArrayList<>();
+        SampledRow.Sampler sampler = new SampledRow.Sampler();
+        PackedRows.RowDecoder<SampledRow> sampleRow = (bytes, offset, length) -> sampler.sampleRow(
+                RowDigests.hashStoredRow(bytes, offset, length, new ByteWriter()), () -> RowCodec.decode(bytes, offset, length));
         Predicate<Page> addPage = page -> {
-            page.decodeRows().stream().limit(maxRows - rows.size()).forEach(rows::add);
+            PackedRows.decodeLazily(page.rows(), sampleRow).stream().limit(maxRows - rows.size()).forEach(rows::add);
             return rows.size() < maxRows;
         };
         byte[] shape = encodeShape(replica, columnCount, buckets);
