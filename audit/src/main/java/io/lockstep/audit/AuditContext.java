@@ -9,7 +9,6 @@ import io.lockstep.protocol.view.client.ViewAuditClient;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.memory.MemoryPool;
 
 /**
  * The collaborators of the audits on one event loop.

@@ -33,8 +33,8 @@ final class AuditCutChoice {
 
     static void chooseCut(AuditContext context, int relationId, Consumer<Cut> onChosen) {
         Cut latest = context.cluster().latestCut();
-        List<Dataflow> merging = context.cluster().metadata().dataflows().listByRelation(relationId).stream().filter(dataflow -> dataflow.state() == Dataflow.State.ACTIVE
-                        && skipsCut(dataflow, latest))
+        List<Dataflow> merging = context.cluster().metadata().dataflows().listByRelation(relationId).stream()
+                .filter(dataflow -> dataflow.state() == Dataflow.State.ACTIVE && skipsCut(dataflow, latest))
                 .toList();
         if (merging.isEmpty()) {
             onChosen.accept(latest);

@@ -11,7 +11,6 @@ import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.protocol.view.client.ViewAuditClient;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.List;
 
@@ -22,7 +21,7 @@ public final class AuditHost {
     private AuditHost() {}
 
     public static void start(NodeRuntime runtime, ClusterView cluster, long memoryBytes) {
-AuditMemory memory = new AuditMemory(memoryBytes, runtime.metrics());
+        AuditMemory memory = new AuditMemory(memoryBytes, runtime.metrics());
         // Prometheus detects the first difference only if it has scraped the counter at zero.
         for (String outcome : List.of("equal", "different", "failed")) {
             runtime.metrics().counter(RelationAudit.OUTCOME_METRIC, "outcome", outcome);

@@ -1,7 +1,8 @@
 package io.lockstep.audit;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.micrometer.core.instrument.MeterRegistry;
+
 /**
  * The pools that all audits of a node share. An audit waits for them in the order of the fields, and for {@link #workers}
  * in the order of the nodes, so no audits wait for each other in a cycle.

@@ -1,7 +1,5 @@
 package io.lockstep.audit;
 
-import java.util.Optional;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.audit.AuditJob;
@@ -13,8 +11,8 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +30,6 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     /** Paces the polls of a consumer that has started before this producer. */
     private static final long UNKNOWN_JOB_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
-    
-
     private final AuditContext context;
     private final Map<Long, Job> jobsById = new HashMap<>();
 
@@ -44,10 +40,13 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
     @Override
     public void onRequest(Address sender, Message message, Consumer<Message> responder) {
         switch (message) {
-            case AuditMessage.RunJob request -> findOrCreateJob(request, responder).ifPresent(job -> job.onPoll(responder));
+            case AuditMessage.RunJob request ->
+                findOrCreateJob(request, responder).ifPresent(job -> job.onPoll(responder));
             case AuditMessage.AdmitJob(long jobId, AuditJob.DigestReference reference) ->
-                findOrCreateJob(new AuditMessage.RunJob(jobId, reference), responder).ifPresent(job -> job.onAdmissionPoll(reference, responder));
-            case AuditMessage.RenewLease(long jobId) -> Optional.ofNullable(jobsById.get(jobId)).ifPresent(Job::renewLease);
+                findOrCreateJob(new AuditMessage.RunJob(jobId, reference), responder)
+                        .ifPresent(job -> job.onAdmissionPoll(reference, responder));
+            case AuditMessage.RenewLease(long jobId) ->
+                Optional.ofNullable(jobsById.get(jobId)).ifPresent(Job::renewLease);
             case AuditMessage.CancelJob(long jobId) -> removeJob(jobId);
             case AuditMessage.FetchRows request -> fetchRows(request, responder);
             case AuditMessage.Ping _ -> responder.accept(new AuditMessage.Running());
@@ -63,13 +62,13 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
                 responder.accept(new AuditMessage.Failed(new SqlError(
                         SqlState.INSUFFICIENT_RESOURCES,
                         "an audit worker runs at most " + limit + " audits at a time")));
-return Optional.empty();
+                return Optional.empty();
             }
             job = new Job(request);
             jobsById.put(request.jobId(), job);
             job.onTick();
-}
-return Optional.of(job);
+        }
+        return Optional.of(job);
     }
 
     private long countRunningJobs(Class<?> jobType) {
@@ -81,8 +80,8 @@ return Optional.of(job);
     private void fetchRows(AuditMessage.FetchRows request, Consumer<Message> responder) {
         Job job = jobsById.get(request.jobId());
         if (job != null && job.outcome instanceof AuditMessage.Failed failed) {
-responder.accept(failed);
-} else if (job == null || job.reference == null) {
+            responder.accept(failed);
+        } else if (job == null || job.reference == null) {
             // The request may have overtaken the job. If that never arrives, the coordinator cancels the consumer.
             Message response = request.pageIndex() == 0
                     ? new AuditMessage.Running()
@@ -117,7 +116,7 @@ responder.accept(failed);
         }
 
         private void start() {
-isStarted = true;
+            isStarted = true;
             work = switch (request.job()) {
                 case AuditJob.VerifyRelation(int relationId) ->
                     OnDemandAudit.start(
@@ -128,7 +127,7 @@ isStarted = true;
                     yield reference.start(this::finish, this::fail);
                 }
             };
-}
+        }
 
         void onPoll(Consumer<Message> responder) {
             poll.setResponder(responder);

@@ -1,6 +1,5 @@
 package io.lockstep.audit;
 
-import io.lockstep.sql.SqlState;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.lockstep.protocol.audit.AuditMessage;
@@ -11,7 +10,7 @@ import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
-import io.lockstep.storage.RowCodec;
+import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,22 +24,23 @@ final class DataflowAudit {
     private final AuditMode mode;
     private final int partitionCount;
     private final int bucketCount;
-    
-    
+
     private final List<ReplicaCheck> checks = new ArrayList<>();
     private RowDigests expected;
-private Cancellable query = Cancellable.NONE;
+    private Cancellable query = Cancellable.NONE;
     private ReferenceQuery reference;
-private boolean isSampleComplete;
+    private boolean isSampleComplete;
 
     DataflowAudit(AuditContext context, Dataflow dataflow, Cut cut, AuditMode mode, long digestBytes) {
         DataflowDefinition definition = dataflow.definition();
         this.mode = mode;
         partitionCount = definition.viewPartitions();
-        int digestCount = partitionCount + dataflow.viewNodeIds().stream().mapToInt(List::size).sum();
-        bucketCount = Math.clamp(digestBytes / RowDigests.BYTES_PER_BUCKET / digestCount, 1, MAX_TOTAL_BUCKET_COUNT / partitionCount);
+        int digestCount = partitionCount
+                + dataflow.viewNodeIds().stream().mapToInt(List::size).sum();
+        bucketCount = Math.clamp(
+                digestBytes / RowDigests.BYTES_PER_BUCKET / digestCount, 1, MAX_TOTAL_BUCKET_COUNT / partitionCount);
         reference = new ReferenceQuery(context, definition, cut, bucketCount, mode, false);
-expected = RowDigests.createEmpty(bucketCount * partitionCount);
+        expected = RowDigests.createEmpty(bucketCount * partitionCount);
         for (int partition = 0; partition < partitionCount; partition++) {
             for (int nodeId : dataflow.viewNodeIds().get(partition)) {
                 checks.add(new ReplicaCheck(
@@ -94,9 +94,7 @@ expected = RowDigests.createEmpty(bucketCount * partitionCount);
                 List.copyOf(checksByBucket.keySet()),
                 result -> {
                     for (AuditMessage.ExpectedRow sample : result.sampledRows()) {
-                        checksByBucket
-                                .get(sample.bucket())
-                                .forEach(check -> check.addExpectedRow(sample.row()));
+                        checksByBucket.get(sample.bucket()).forEach(check -> check.addExpectedRow(sample.row()));
                     }
                 },
                 () -> {

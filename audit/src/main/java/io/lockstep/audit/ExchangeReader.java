@@ -1,6 +1,5 @@
 package io.lockstep.audit;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.audit.AuditClient;
@@ -14,6 +13,7 @@ import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -34,12 +34,12 @@ final class ExchangeReader implements RowSource {
     private final Queue<Producer> readyProducers = new ArrayDeque<>();
     private final PageRequestSlot request = new PageRequestSlot();
     private @Nullable Assembly assembly;
-private int unfinishedProducerCount;
+    private int unfinishedProducerCount;
     private boolean isStarted;
 
     private record Assembly(Producer producer, ByteBuffer packedRows) {}
 
-/** Creates a reader. {@code requestFactory} returns the request for a page index. */
+    /** Creates a reader. {@code requestFactory} returns the request for a page index. */
     ExchangeReader(AuditClient client, List<Address> workers, LongFunction<AuditMessage.FetchRows> requestFactory) {
         this.client = client;
         this.requestFactory = requestFactory;
@@ -76,10 +76,13 @@ private int unfinishedProducerCount;
         if (assembly == null && page.remainingBytes() > 0) {
             assembly = new Assembly(producer, ByteBuffer.allocate(page.packedRows().length + page.remainingBytes()));
         }
-        byte[] packedRows = assembly == null ? page.packedRows() : assembly.packedRows().put(page.packedRows()).array();
+        byte[] packedRows = assembly == null
+                ? page.packedRows()
+                : assembly.packedRows().put(page.packedRows()).array();
         if (page.remainingBytes() == 0) {
             assembly = null;
-            request.deliverPage(new RowPage(PackedRows.decodeLazily(packedRows, RowCodec::decode), unfinishedProducerCount == 0));
+            request.deliverPage(
+                    new RowPage(PackedRows.decodeLazily(packedRows, RowCodec::decode), unfinishedProducerCount == 0));
         }
     }
 

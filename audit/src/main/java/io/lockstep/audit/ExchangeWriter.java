@@ -1,6 +1,5 @@
 package io.lockstep.audit;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.audit.AuditMessage;
@@ -11,6 +10,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.storage.PackedRows;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -28,8 +28,8 @@ final class ExchangeWriter {
 
     private final long producerId;
     private final RowSource input;
-private final int columnCount;
-private final int maxChannelBytes;
+    private final int columnCount;
+    private final int maxChannelBytes;
     private final ToIntFunction<Object[]> partitioner;
     private final List<Channel> channels;
     private @Nullable SqlError failure;
@@ -37,11 +37,12 @@ private final int maxChannelBytes;
     private boolean isInputConsumed;
 
     /** Creates a writer that sends the first {@code columnCount} values of each row to the consumer with the index that {@code partitioner} returns. */
-    ExchangeWriter(long producerId, RowSource input, int columnCount, int consumerCount, ToIntFunction<Object[]> partitioner) {
+    ExchangeWriter(
+            long producerId, RowSource input, int columnCount, int consumerCount, ToIntFunction<Object[]> partitioner) {
         this.producerId = producerId;
         this.input = input;
-this.columnCount = columnCount;
-this.maxChannelBytes = getMaxChannelBytes(consumerCount);
+        this.columnCount = columnCount;
+        this.maxChannelBytes = getMaxChannelBytes(consumerCount);
         this.partitioner = partitioner;
         this.channels = Stream.generate(Channel::new).limit(consumerCount).toList();
     }
@@ -72,10 +73,10 @@ this.maxChannelBytes = getMaxChannelBytes(consumerCount);
     }
 
     private static int getMaxChannelBytes(int consumerCount) {
-return Math.clamp(MAX_BUFFER_BYTES / consumerCount, PAGE_BYTES, 8 * PAGE_BYTES);
-}
+        return Math.clamp(MAX_BUFFER_BYTES / consumerCount, PAGE_BYTES, 8 * PAGE_BYTES);
+    }
 
-private void advance() {
+    private void advance() {
         channels.forEach(Channel::sendPageIfReady);
         if (failure == null
                 && !isFetching
@@ -110,8 +111,8 @@ private void advance() {
         private ByteWriter rows = new ByteWriter();
         private AuditMessage.@Nullable ExchangePage lastPage;
         private long sentPageCount;
-/** The part of {@link #rows} that has been sent. While it is not zero, the buffer is full and gets no row. */
-private int sentBytes;
+        /** The part of {@link #rows} that has been sent. While it is not zero, the buffer is full and gets no row. */
+        private int sentBytes;
 
         void sendPageIfReady() {
             if (failure != null) {
@@ -119,7 +120,11 @@ private int sentBytes;
             } else if (poll.isWaiting() && (isInputConsumed || rows.size() >= PAGE_BYTES)) {
                 int end = Math.min(rows.size(), sentBytes + maxChannelBytes);
                 int remainingBytes = rows.size() - end;
-                lastPage = new AuditMessage.ExchangePage(producerId, Arrays.copyOfRange(rows.array(), sentBytes, end), remainingBytes, isInputConsumed && remainingBytes == 0);
+                lastPage = new AuditMessage.ExchangePage(
+                        producerId,
+                        Arrays.copyOfRange(rows.array(), sentBytes, end),
+                        remainingBytes,
+                        isInputConsumed && remainingBytes == 0);
                 sentBytes = remainingBytes == 0 ? 0 : end;
                 if (remainingBytes == 0) {
                     rows.resetAndTrim(isInputConsumed ? 0 : 2 * maxChannelBytes);

@@ -1,11 +1,11 @@
 package io.lockstep.audit;
 
-import io.lockstep.runtime.memory.MemoryReservation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.sql.SqlError;
 import java.util.function.Consumer;
 
@@ -24,7 +24,7 @@ final class OnDemandAudit {
     private final Consumer<SqlError> onError;
     private Cancellable step = Cancellable.NONE;
     private MemoryReservation memory;
-private int attemptCount;
+    private int attemptCount;
     private boolean isCancelled;
 
     private OnDemandAudit(
@@ -33,21 +33,23 @@ private int attemptCount;
         this.relationId = relationId;
         this.onFinished = onFinished;
         this.onError = onError;
-this.memory = context.memory().coordinators.createReservation();
+        this.memory = context.memory().coordinators.createReservation();
     }
 
     static Cancellable start(
             AuditContext context, int relationId, Consumer<AuditRecord> onFinished, Consumer<SqlError> onError) {
         OnDemandAudit audit = new OnDemandAudit(context, relationId, onFinished, onError);
-        audit.step = context.memory().coordinators.reserveWhenAvailable(context.memory().getDigestBytesPerAudit(), context.loop(), granted -> {
-            audit.memory = granted;
-            audit.step = Cancellable.NONE;
-            audit.startAttempt();
-        });
+        audit.step = context.memory()
+                .coordinators
+                .reserveWhenAvailable(context.memory().getDigestBytesPerAudit(), context.loop(), granted -> {
+                    audit.memory = granted;
+                    audit.step = Cancellable.NONE;
+                    audit.startAttempt();
+                });
         return () -> {
             audit.isCancelled = true;
             audit.step.cancel();
-audit.memory.release();
+            audit.memory.release();
         };
     }
 
@@ -67,7 +69,7 @@ audit.memory.release();
     private void finish(AuditRecord audit) {
         step = Cancellable.NONE;
         memory.release();
-onFinished.accept(audit);
+        onFinished.accept(audit);
     }
 
     private void retryOrFail(SqlError error) {
@@ -75,7 +77,7 @@ onFinished.accept(audit);
             step = context.loop().schedule(RETRY_DELAY_NANOS, this::startAttempt);
         } else {
             memory.release();
-onError.accept(error);
+            onError.accept(error);
         }
     }
 }

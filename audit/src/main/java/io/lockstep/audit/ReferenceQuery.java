@@ -22,15 +22,21 @@ import java.util.function.Consumer;
  *
  * @param isExclusive see {@link AuditJob.DigestReference}
  */
-record ReferenceQuery(AuditContext context, DataflowDefinition definition, Cut cut, int bucketCount, AuditMode mode, boolean isExclusive) {
+record ReferenceQuery(
+        AuditContext context,
+        DataflowDefinition definition,
+        Cut cut,
+        int bucketCount,
+        AuditMode mode,
+        boolean isExclusive) {
     /** A detailed audit uses several lanes of each node until it has this many workers. */
     private static final int TARGET_WORKER_COUNT = 6;
 
     ReferenceQuery toExclusive() {
-return new ReferenceQuery(context, definition, cut, bucketCount, mode, true);
-}
+        return new ReferenceQuery(context, definition, cut, bucketCount, mode, true);
+    }
 
-/** Passes the result of each worker to {@code onResult}. The caller pins {@code cut}. */
+    /** Passes the result of each worker to {@code onResult}. The caller pins {@code cut}. */
     Cancellable start(
             List<Integer> sampledBuckets,
             Consumer<AuditMessage.Digested> onResult,
@@ -45,7 +51,8 @@ return new ReferenceQuery(context, definition, cut, bucketCount, mode, true);
                 workerByShard.stream().map(workers::indexOf).toList(),
                 bucketCount,
                 sampledBuckets,
-                mode.isBackground(), isExclusive);
+                mode.isBackground(),
+                isExclusive);
         return context.workers().runReferenceJob(job, onResult, onEnd, onError);
     }
 

@@ -1,50 +1,46 @@
 package io.lockstep.audit;
 
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.expression.Expression;
-import java.util.concurrent.Executors;
-import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.type.Values;
-import io.lockstep.protocol.view.SampledRow;
-import io.lockstep.sql.executor.RowPage;
 import com.google.common.primitives.Ints;
 import io.lockstep.protocol.audit.AuditJob;
 import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.protocol.view.RowDigests;
+import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.ExecutionResources;
 import io.lockstep.sql.executor.QueryExecution;
+import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
-import io.lockstep.sql.expression.Evaluator;
-import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one worker's {@link DistributedPlan} with the batch executor, and digests its rows. */
 final class ReferenceWorker {
-    /** The widest stored row that a job reads unless it is exclusive. */
-    private static final int MAX_SHARED_ROW_BYTES = 128 << 10;
-    /** The same for the rows that it computes. */
+    private static final int MAX_IDLE_SCRATCH_BYTES = 128 << 10;
+    /** The widest row that a job computes unless it is exclusive. */
     private static final int MAX_SHARED_RESULT_ROW_BYTES = 1 << 20;
 
-    private static final SqlError WIDE_ROW = new SqlError(SqlState.OUT_OF_MEMORY, "a row is too wide for an audit that shares its node");
-
+    private static final SqlError WIDE_ROW =
+            new SqlError(SqlState.OUT_OF_MEMORY, "a row is too wide for an audit that shares its node");
 
     /** Between two pauses the CPU caches are lost, and a row operation takes 2 to 4 microseconds on a busy node. */
     private static final int BACKGROUND_SLICE_WORK_UNITS = 96;
@@ -59,10 +55,9 @@ final class ReferenceWorker {
     private final List<ExchangeWriter> writers = new ArrayList<>();
     private final BitSet sampledBuckets = new BitSet();
     private final List<AuditMessage.ExpectedRow> sampledRows = new ArrayList<>();
-private final SampledRow.Sampler sampler = new SampledRow.Sampler();
+    private final SampledRow.Sampler sampler = new SampledRow.Sampler();
     private final ByteWriter scratch = new ByteWriter();
-private boolean isCancelled;
-    
+    private boolean isCancelled;
 
     ReferenceWorker(AuditContext context, long jobId, AuditJob.DigestReference job) {
         this.context = context;
@@ -75,7 +70,8 @@ private boolean isCancelled;
 
     /** Returns the heap of one worker of a job that is not exclusive, besides that of its operators. */
     static long estimateHeapBytes(AuditJob.DigestReference job) {
-        long exchangeCount = new DistributedPlan(job.definition().plan(), 0).exchanges().size();
+        long exchangeCount =
+                new DistributedPlan(job.definition().plan(), 0).exchanges().size();
         TableScans.Prefetch prefetch = choosePrefetch(job);
         return (long) job.bucketCount() * job.definition().viewPartitions() * RowDigests.BYTES_PER_BUCKET
                 + Math.max(1, exchangeCount) * prefetch.pageCount() * prefetch.pageBytes()
@@ -92,7 +88,7 @@ private boolean isCancelled;
         digestPages(rows, digests, onEnd, onError);
         return () -> {
             isCancelled = true;
-rows.close();
+            rows.close();
             writers.forEach(ExchangeWriter::close);
         };
     }
@@ -106,26 +102,34 @@ rows.close();
     }
 
     private void digestPages(RowSource rows, RowDigests digests, Runnable onEnd, Consumer<SqlError> onError) {
-        rows.fetch(page -> digestPage(page, digests, page.isLast() ? onEnd : () -> digestPages(rows, digests, onEnd, onError), onError), onError);
+        rows.fetch(
+                page -> digestPage(
+                        page,
+                        digests,
+                        page.isLast() ? onEnd : () -> digestPages(rows, digests, onEnd, onError),
+                        onError),
+                onError);
     }
 
     private void digestPage(RowPage page, RowDigests digests, Runnable onDone, Consumer<SqlError> onError) {
         Runnable digestRows = () -> {
             page.rows().forEach(row -> digestRow(row, digests));
-            scratch.resetAndTrim(MAX_SHARED_ROW_BYTES);
+            scratch.resetAndTrim(MAX_IDLE_SCRATCH_BYTES);
         };
         if (!hasWideRow(page)) {
             digestRows.run();
             onDone.run();
             return;
         }
-        context.loop().runBlocking(Executors.callable(digestRows, true),
-                _ -> {
-                    if (!isCancelled) {
-                        onDone.run();
-                    }
-                },
-                failure -> onError.accept(SqlException.convertFailure(failure, "cannot digest a row")));
+        context.loop()
+                .runBlocking(
+                        Executors.callable(digestRows, true),
+                        _ -> {
+                            if (!isCancelled) {
+                                onDone.run();
+                            }
+                        },
+                        failure -> onError.accept(SqlException.convertFailure(failure, "cannot digest a row")));
     }
 
     /** A wide row ends its page. */
@@ -182,7 +186,8 @@ rows.close();
     }
 
     private static TableScans.Prefetch choosePrefetch(AuditJob.DigestReference job) {
-        return job.isBackground() ? TableScans.Prefetch.MINIMAL : TableScans.Prefetch.LOCAL;
+        TableScans.Prefetch prefetch = job.isBackground() ? TableScans.Prefetch.MINIMAL : TableScans.Prefetch.LOCAL;
+        return job.isExclusive() ? prefetch : prefetch.withoutWideRows();
     }
 
     private RowSource openScan(ScanQuery query) {
@@ -191,7 +196,8 @@ rows.close();
                             context.scanner(),
                             job.cut(),
                             PortableContext.NONE,
-                            shardId -> job.workerIndexByShard().get(shardId) == workerIndex, choosePrefetch(job))
+                            shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
+                            choosePrefetch(job))
                     .openScan(query);
         }
         int exchangeIndex = DistributedPlan.getExchangeIndex(query.scan());
@@ -205,13 +211,15 @@ rows.close();
     private record NarrowRowSource(RowSource input) implements RowSource {
         @Override
         public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
-            input.fetch(page -> {
-                if (hasWideRow(page)) {
-                    onError.accept(WIDE_ROW);
-                } else {
-                    onPage.accept(page);
-                }
-            }, onError);
+            input.fetch(
+                    page -> {
+                        if (hasWideRow(page)) {
+                            onError.accept(WIDE_ROW);
+                        } else {
+                            onPage.accept(page);
+                        }
+                    },
+                    onError);
         }
 
         @Override

@@ -7,11 +7,13 @@ import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -68,14 +70,14 @@ final class RelationAudit {
         ClusterMetadata metadata = context.cluster().metadata();
         CatalogObject relation = metadata.catalog().findRelation(relationId);
         relationName = relation == null ? Integer.toString(relationId) : relation.name();
-        List<Dataflow> readable = metadata.dataflows().listByRelation(relationId).stream().filter(dataflow -> !dataflow.definition().isChangeFeed()
-                        && dataflow.isReadableAt(cut.number()))
+        List<Dataflow> readable = metadata.dataflows().listByRelation(relationId).stream()
+                .filter(dataflow -> !dataflow.definition().isChangeFeed() && dataflow.isReadableAt(cut.number()))
                 .toList();
         skippingDataflows = readable.stream()
                 .filter(dataflow -> AuditCutChoice.skipsCut(dataflow, cut))
                 .toList();
         long digestBytes = context.memory().getDigestBytesPerAudit() / Math.max(1, readable.size());
-dataflows = readable.stream()
+        dataflows = readable.stream()
                 .filter(dataflow -> !AuditCutChoice.skipsCut(dataflow, cut))
                 .map(dataflow -> new DataflowAudit(context, dataflow, cut, mode, digestBytes))
                 .toList();
@@ -118,6 +120,15 @@ dataflows = readable.stream()
     }
 
     private void computeDigests() {
+        Map<Long, SqlError> failures = context.cluster().viewBacklog().failures();
+        for (ReplicaCheck check : listChecks()) {
+            SqlError failure = failures.get(check.replica().dataflowId());
+            if (failure != null && ReplicaFailures.isLimitExceeded(failure)) {
+                fail(new SqlError(
+                        failure.sqlState(), "\"" + relationName + "\" cannot be maintained: " + failure.message()));
+                return;
+            }
+        }
         Runnable onSideDone = Steps.createCountdown(2, guardStep(this::compareDigests));
         Steps.runSequentially(
                 dataflows, (dataflow, onDone) -> dataflow.computeExpectedDigests(onDone, this::fail), onSideDone);

@@ -1,6 +1,5 @@
 package io.lockstep.audit;
 
-import io.lockstep.protocol.view.SampledRow;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -13,6 +12,7 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;

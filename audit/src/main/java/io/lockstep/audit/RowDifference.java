@@ -1,40 +1,37 @@
 package io.lockstep.audit;
 
-import io.lockstep.storage.RowCodec;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import io.lockstep.protocol.view.SampledRow;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
+import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.RowCodec;
 import java.time.ZoneOffset;
-import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The multiset difference between the rows that a replica serves and the expected rows. */
 final class RowDifference {
-/** Each worker limits only its own part of the sample. */
-private static final int MAX_ROW_BYTES = 2 << 20;
-
-    
+    /** Each worker limits only its own part of the sample. */
+    private static final int MAX_ROW_BYTES = 2 << 20;
 
     private final Map<Long, Long> surplusesByHash = new LinkedHashMap<>();
-private final Map<Long, byte[]> rowsByHash = new HashMap<>();
+    private final Map<Long, byte[]> rowsByHash = new HashMap<>();
 
     private long rowBytes;
 
-/** A row that the replica has {@code surplus} times too often, or lacks if that is negative. */
+    /** A row that the replica has {@code surplus} times too often, or lacks if that is negative. */
     record Entry(Object[] row, long surplus) {
         String describe(List<SqlType> types, List<SortKey> keys) {
             return "key " + formatColumns(types, Lists.transform(keys, SortKey::column))
@@ -65,7 +62,8 @@ private final Map<Long, byte[]> rowsByHash = new HashMap<>();
     List<Entry> listEntries() {
         return surplusesByHash.entrySet().stream()
                 .filter(entry -> rowsByHash.containsKey(entry.getKey()))
-                .map(entry -> new Entry(RowCodec.decode(requireNonNull(rowsByHash.get(entry.getKey()))), entry.getValue()))
+                .map(entry ->
+                        new Entry(RowCodec.decode(requireNonNull(rowsByHash.get(entry.getKey()))), entry.getValue()))
                 .sorted(Comparator.comparing(entry -> new ByteKey(KeyCodec.encode(entry.row()))))
                 .toList();
     }
@@ -83,7 +81,9 @@ private final Map<Long, byte[]> rowsByHash = new HashMap<>();
             surplusesByHash.remove(row.hash());
             byte[] removed = rowsByHash.remove(row.hash());
             rowBytes -= removed == null ? 0 : removed.length;
-        } else if (row.shortenedRow() != null && rowBytes < MAX_ROW_BYTES && rowsByHash.putIfAbsent(row.hash(), row.shortenedRow()) == null) {
+        } else if (row.shortenedRow() != null
+                && rowBytes < MAX_ROW_BYTES
+                && rowsByHash.putIfAbsent(row.hash(), row.shortenedRow()) == null) {
             rowBytes += row.shortenedRow().length;
         }
     }

@@ -1,22 +1,22 @@
 package io.lockstep.audit;
 
-import io.lockstep.storage.RowCodec;
-import org.jspecify.annotations.Nullable;
-import io.lockstep.protocol.view.SampledRow;
-import io.lockstep.protocol.view.RowDigests;
-import io.lockstep.runtime.codec.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.view.RowDigests;
+import io.lockstep.protocol.view.SampledRow;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.storage.RowCodec;
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Tests the comparison of sampled rows. */
 class RowDifferenceTest {
     private final RowDifference difference = new RowDifference();
-private final SampledRow.Sampler sampler = new SampledRow.Sampler();
+    private final SampledRow.Sampler sampler = new SampledRow.Sampler();
 
     @Test
     void ignoresTheScaleOfEqualNumerics() {
@@ -47,7 +47,10 @@ private final SampledRow.Sampler sampler = new SampledRow.Sampler();
         }
         List<RowDifference.Entry> entries = difference.listEntries();
         assertThat(entries.size() + difference.countUnlistedRows()).isEqualTo(40_000);
-        assertThat(entries.stream().mapToLong(entry -> RowCodec.encode(entry.row()).length).sum()).isLessThan(2 << 20);
+        assertThat(entries.stream()
+                        .mapToLong(entry -> RowCodec.encode(entry.row()).length)
+                        .sum())
+                .isLessThan(2 << 20);
         assertThat(entries.getFirst().describe(List.of(SqlType.BIGINT, SqlType.TEXT), List.of(SortKey.ascending(0))))
                 .isEqualTo("key (0): unexpected row (0, " + "x".repeat(61) + "...)");
     }

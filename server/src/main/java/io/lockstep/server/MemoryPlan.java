@@ -76,7 +76,6 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
         public long getCapacityBytes(Pool pool) {
             return switch (pool) {
-                
                 case CLIENT_MESSAGES -> Math.max(getBudget(Role.GATEWAY) / 4, 2L * PgConnection.MAX_MESSAGE_BYTES);
                 case COMPUTATIONS -> Math.max(getBudget(Role.GATEWAY) / 2, 104L << 20);
                 case LARGE_ARRAYS -> heapBytes() / 5;

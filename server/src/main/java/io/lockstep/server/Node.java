@@ -11,6 +11,7 @@ import io.lockstep.projector.ProjectorHost;
 import io.lockstep.projector.ProjectorMemory;
 import io.lockstep.projector.input.InputMemory;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.ShardClient;
@@ -110,7 +111,7 @@ public final class Node {
             reporter.addProgressSource(projector::listProgress);
             reporter.addCaughtUpCondition(projector::isCaughtUp);
         }
-        LocalViews views = startViews(cluster, reporter);
+        LocalViews views = startViews(cluster, reporter, guard);
         AuditHost.start(runtime, cluster, config.memory().auditBytes());
         gateway = new Gateway(
                 runtime,
@@ -138,7 +139,7 @@ public final class Node {
         return config.memory().createPool(pool).registerMetrics(runtime.metrics());
     }
 
-    private LocalViews startViews(ClusterView cluster, StatusReporter reporter) {
+    private LocalViews startViews(ClusterView cluster, StatusReporter reporter, ReplicaAdmission admission) {
         if (!config.hasRole(Role.VIEW)) {
             return LocalViews.NONE;
         }
@@ -146,6 +147,7 @@ public final class Node {
                 runtime,
                 cluster,
                 reporter,
+                admission,
                 config.memory().viewCacheBytes(),
                 config.memory().viewHeapBytes(),
                 config.tuning());

@@ -1,5 +1,9 @@
 package io.lockstep.view;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.view.read.ReadableReplicas;
 import io.lockstep.view.replica.MemoryBudget;
@@ -21,6 +25,7 @@ final class PublishedReplicas implements ReadableReplicas {
 
     private final BiConsumer<IndexTables, Exception> onCorruption;
     private final Queue<Collection<LoadedBlock>> offeredBlocks = new ConcurrentLinkedQueue<>();
+    private final Multiset<Long> pinnedCuts = ConcurrentHashMultiset.create();
     private volatile Map<PartitionKey, IndexTables> tablesByKey = Map.of();
     private volatile long commonCut;
 
@@ -40,6 +45,12 @@ final class PublishedReplicas implements ReadableReplicas {
     }
 
     @Override
+    public Cancellable pinCut(long cut) {
+        pinnedCuts.add(cut);
+        return () -> pinnedCuts.remove(cut);
+    }
+
+    @Override
     public void offerBlocks(Collection<LoadedBlock> blocks) {
         if (offeredMemory.tryReserve(getHeapBytes(blocks))) {
             offeredBlocks.add(blocks);
@@ -53,6 +64,10 @@ final class PublishedReplicas implements ReadableReplicas {
 
     void setTables(Map<PartitionKey, IndexTables> value) {
         tablesByKey = value;
+    }
+
+    long[] listPinnedCuts() {
+        return Longs.toArray(pinnedCuts.elementSet());
     }
 
     void setCommonCut(long cut) {

@@ -1,18 +1,20 @@
 package io.lockstep.view;
 
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.sql.SqlError;
 import io.lockstep.view.durability.ReplicaStore;
 import io.lockstep.view.replica.ReplicaContext;
-import io.lockstep.view.replica.ReplicaWriter;
 import io.lockstep.view.replica.ViewReplica;
-import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.PartitionKey;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,12 +24,16 @@ final class ReplicaSet {
 
     private final Map<PartitionKey, ViewReplica> replicas = new LinkedHashMap<>();
     private final ReplicaContext context;
+    private final ReplicaAdmission admission;
+    private final Consumer<PartitionKey> requestStep;
     /** While set, no replica starts, because obsolete state is being deleted. */
     private boolean isSuspended = true;
 
     /** Starts by deleting the stored state of the replicas that are no longer placed on this node. */
-    ReplicaSet(EventLoop loop, ReplicaContext context) {
+    ReplicaSet(EventLoop loop, ReplicaContext context, ReplicaAdmission admission, Consumer<PartitionKey> requestStep) {
         this.context = context;
+        this.admission = admission;
+        this.requestStep = requestStep;
         Set<PartitionKey> placedKeys = listPlacedPartitions().keySet();
         loop.runBlocking(
                 () -> deleteUnplacedState(context.runtime().disk(), placedKeys), _ -> startReplicas(), failure -> {
@@ -53,9 +59,9 @@ final class ReplicaSet {
                 replica.remove();
             }
         });
-        placed.forEach((key, dataflow) ->
-                replicas.computeIfAbsent(key, _ -> new ViewReplica(context, dataflow.definition(), key.partition())));
-        context.requestStep().run();
+        placed.forEach((key, dataflow) -> replicas.computeIfAbsent(key, _ -> createReplica(key, dataflow))
+                .setAdmission(admission.getDecision(dataflow.definition())));
+        context.requestPass().run();
     }
 
     /** Returns whether every readable dataflow that is placed on this node has a replica that answers reads. */
@@ -64,12 +70,23 @@ final class ReplicaSet {
         return !isSuspended
                 && replicas.entrySet().stream().allMatch(entry -> {
                     Dataflow dataflow = dataflows.get(entry.getKey().dataflowId());
-                    ReplicaWriter writer = entry.getValue().findWriter();
+
                     return dataflow == null
                             || dataflow.state() != Dataflow.State.ACTIVE
-                            || (writer != null
-                                    && writer.getTables().getAvailability() != IndexTables.Availability.CATCHING_UP);
+                            || entry.getValue().isServingOrAbandoned()
+                            || hasExceededLimit(dataflow);
                 });
+    }
+
+    /** After any other failure the rebuild is expected to succeed, and the node waits for it. */
+    private boolean hasExceededLimit(Dataflow dataflow) {
+        SqlError failure = context.cluster().viewBacklog().failures().get(dataflow.id());
+        return failure != null && ReplicaFailures.isLimitExceeded(failure);
+    }
+
+    private ViewReplica createReplica(PartitionKey key, Dataflow dataflow) {
+        return new ViewReplica(
+                context.withRequestStep(() -> requestStep.accept(key)), dataflow.definition(), key.partition());
     }
 
     private Map<PartitionKey, Dataflow> listPlacedPartitions() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.ReadShape;
@@ -25,6 +26,7 @@ public final class ViewHost implements LocalViews {
             NodeRuntime runtime,
             ClusterView cluster,
             StatusReporter reporter,
+            ReplicaAdmission admission,
             long cacheBytes,
             long heapBytes,
             TuningConfig tuning) {
@@ -36,7 +38,8 @@ public final class ViewHost implements LocalViews {
                 (tables, cause) -> loop.execute(() -> requireNonNull(writer).onCorruption(tables, cause)));
         readService = new ReadService(runtime, cluster, published, memory.getReclaimer(), heap, tuning);
         loop.execute(() -> {
-            var started = new ViewWriter(runtime, cluster, memory, heap, published, readService::onCutPublished);
+            var started =
+                    new ViewWriter(runtime, cluster, memory, heap, admission, published, readService::onCutPublished);
             reporter.addProgressSource(started::listProgress);
             writer = started;
         });

@@ -2,6 +2,8 @@ package io.lockstep.view;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.stream.StreamSubscriber;
@@ -25,7 +27,7 @@ import io.lockstep.view.replica.ReplicaWriter;
 import io.lockstep.view.replica.ViewReplica;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.PartitionKey;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +49,9 @@ final class ViewWriter {
     private final Runnable onCutPublished;
     private final CutHistory history;
     private final ReplicaSet replicaSet;
-    private final ArrayDeque<ViewReplica> unvisitedReplicas = new ArrayDeque<>();
+    /** The replicas that have requested a step, in the order of their requests. */
+    private final ObjectLinkedOpenHashSet<PartitionKey> dueKeys = new ObjectLinkedOpenHashSet<>();
+
     private final CheckpointServer checkpointServer;
     private List<ReplicaWriter> writers = List.of();
     private boolean isStepScheduled;
@@ -62,6 +66,7 @@ final class ViewWriter {
             ClusterView cluster,
             MemoryBudget memory,
             ViewHeap heap,
+            ReplicaAdmission admission,
             PublishedReplicas published,
             Runnable onCutPublished) {
 
@@ -76,7 +81,12 @@ final class ViewWriter {
         checkpointServer =
                 new CheckpointServer(loop, fetch -> findTransferSource(fetch).flatMap(ViewReplica::prepareTransfer));
         replicaSet = new ReplicaSet(
-                loop, new ReplicaContext(runtime, cluster, rpc, subscriber, memory, heap, history, this::requestStep));
+                loop,
+                new ReplicaContext(
+                        runtime, cluster, rpc, subscriber, memory, heap, history, this::requestPass, this::requestPass),
+                admission,
+                this::requestStep);
+        admission.addListener(loop, replicaSet::reconcile);
         cluster.addMetadataListener(loop, replicaSet::reconcile);
         Arena arena = memory.getReclaimer().getArena();
         runtime.metrics().gauge("lockstep.view.memory.used.bytes", arena, Arena::getAllocatedBytes);
@@ -121,9 +131,10 @@ final class ViewWriter {
 
     private void onTick() {
         history.onTick(cluster.latestCut().number(), loop.nowNanos());
+        history.setLocalPins(published.listPinnedCuts());
         writers.forEach(ReplicaWriter::onTick);
         memory.checkUnevictableBytes(writers);
-        requestStep();
+        requestPass();
         publishStatus();
         prepareSpareSlab();
         loop.schedule(CutHistory.TICK_NANOS, this::onTick);
@@ -140,7 +151,12 @@ final class ViewWriter {
         }
     }
 
-    private void requestStep() {
+    private void requestStep(PartitionKey key) {
+        dueKeys.add(key);
+        scheduleStep();
+    }
+
+    private void requestPass() {
         isPassRequested = true;
         scheduleStep();
     }
@@ -155,7 +171,7 @@ final class ViewWriter {
     private void step() {
         isStepScheduled = false;
         published.installOfferedBlocks(memory);
-        boolean hasMore = stepReplicas();
+        stepReplicas();
         boolean hasRemovedReplica = false;
         List<ReplicaWriter> running = new ArrayList<>(writers.size());
         for (ViewReplica replica : replicaSet.getReplicas().values()) {
@@ -177,24 +193,24 @@ final class ViewWriter {
             replicaSet.reconcile();
         }
         isPassRequested |= wasStalled && acceptsFrames;
-        if (hasMore || isPassRequested || memory.isEvictionUnfinished()) {
+        if (!dueKeys.isEmpty() || isPassRequested || memory.isEvictionUnfinished()) {
             scheduleStep();
         }
     }
 
-    /** Continues the pass over all replicas, or starts the next one. Returns whether the pass is incomplete. */
-    private boolean stepReplicas() {
-        if (unvisitedReplicas.isEmpty()) {
+    private void stepReplicas() {
+        if (isPassRequested) {
             isPassRequested = false;
-            unvisitedReplicas.addAll(replicaSet.getReplicas().values());
+            dueKeys.addAll(replicaSet.getReplicas().keySet());
         }
         long startNanos = loop.nowNanos();
-        while (!unvisitedReplicas.isEmpty() && loop.nowNanos() - startNanos < STEP_NANOS) {
-            if (unvisitedReplicas.remove().step(acceptsFrames)) {
-                isPassRequested = true;
+        for (int count = dueKeys.size(); count > 0 && loop.nowNanos() - startNanos < STEP_NANOS; count--) {
+            PartitionKey key = dueKeys.removeFirst();
+            ViewReplica replica = replicaSet.getReplicas().get(key);
+            if (replica != null && replica.step(acceptsFrames)) {
+                dueKeys.add(key);
             }
         }
-        return !unvisitedReplicas.isEmpty();
     }
 
     private void publishCommonCut() {
@@ -235,7 +251,8 @@ final class ViewWriter {
             case ViewMessage.PinCuts pins -> history.onPinCuts(sender, pins, loop.nowNanos());
             case ViewMessage.Quarantine(ReplicaId id) -> {
                 findRunningReplica(new PartitionKey(id.dataflowId(), id.partition()))
-                        .ifPresent(replica -> replica.quarantine("the audit found a difference"));
+                        .ifPresent(
+                                replica -> replica.quarantine(ReplicaFailures.create("the audit found a difference")));
                 responder.accept(new ViewMessage.Acknowledged());
             }
             case ViewMessage.VerifyStorage(ReplicaId id, long position) ->

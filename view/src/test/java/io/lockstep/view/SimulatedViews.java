@@ -13,9 +13,11 @@ import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.NodeDescriptor;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
@@ -59,6 +61,9 @@ final class SimulatedViews {
     final ViewModel model;
     final MutableClusterView cluster;
     final FakeProjector projector;
+    /** Applies to the nodes that start later. */
+    ReplicaAdmission admission = ReplicaAdmission.UNRESTRICTED;
+
     private final long memoryBytes;
     private final Map<Integer, ViewHost> hosts = new HashMap<>();
     private final Map<Integer, ViewClient> clients = new HashMap<>();
@@ -83,18 +88,30 @@ final class SimulatedViews {
     }
 
     void startViewNode(int nodeId) {
+        startViewNode(nodeId, memoryBytes);
+    }
+
+    void startViewNode(int nodeId, long cacheBytes) {
         NodeRuntime runtime = simulation.node(nodeId).start();
         progressSources.put(nodeId, List::of);
-        var host =
-                new ViewHost(runtime, cluster, createReporter(nodeId), memoryBytes, HEAP_BYTES, TuningConfig.DEFAULT);
+        var host = new ViewHost(
+                runtime, cluster, createReporter(nodeId), admission, cacheBytes, HEAP_BYTES, TuningConfig.DEFAULT);
         hosts.put(nodeId, host);
         clients.put(nodeId, new RoutingViewClient(runtime, 0, cluster, host));
     }
 
     long writeCut(int changeCount) {
-        projector.append(model.advanceCut(changeCount, 0.8));
-        cluster.publishCut(createCut(model.getLatestCut()));
+        appendCut(model.advanceCut(changeCount, 0.8));
         return model.getLatestCut();
+    }
+
+    void appendCut(List<Frame> frames) {
+        projector.append(frames);
+        cluster.publishCut(createCut(frames.getLast().cut()));
+    }
+
+    boolean isCaughtUp(int nodeId) {
+        return requireNonNull(hosts.get(nodeId)).isCaughtUp();
     }
 
     /** Writes a cut every 100 ms. */
@@ -111,7 +128,7 @@ final class SimulatedViews {
 
     void awaitLatestCut(int nodeId) {
         simulation.runUntil(
-                () -> requireNonNull(hosts.get(nodeId)).isCaughtUp()
+                () -> isCaughtUp(nodeId)
                         && findProgress(nodeId)
                                 .filter(progress -> progress.appliedCut() == model.getLatestCut())
                                 .isPresent(),

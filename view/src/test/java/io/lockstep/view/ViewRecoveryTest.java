@@ -1,6 +1,5 @@
 package io.lockstep.view;
 
-import io.lockstep.protocol.view.SampledRow;
 import static io.lockstep.view.SimulatedViews.GATEWAY_NODE_ID;
 import static io.lockstep.view.SimulatedViews.VIEW_NODE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.protocol.view.client.ViewAuditClient;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.DiskFile;
@@ -26,7 +26,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -114,6 +117,26 @@ class ViewRecoveryTest {
         assertThat(views.read(0, new ReadRequest(0, new byte[0], null, false, 0, ReadRequest.NO_LIMIT, 0, false))
                         .cut())
                 .isEqualTo(views.model.getLatestCut());
+    }
+
+    @Test
+    void logsEmptyCutsRarelyAndResumesAfterThem() {
+        var views = new SimulatedViews(1, LARGE_MEMORY_BYTES);
+        Set<Long> checkpointCuts = new HashSet<>();
+        for (int i = 0; i < 300; i++) {
+            views.writeCut(0);
+            views.simulation.runFor(Duration.ofMillis(100));
+            checkpointCuts.add(views.findProgress(0).orElseThrow().checkpointCut());
+        }
+        assertThat(checkpointCuts).hasSizeLessThanOrEqualTo(4);
+        assertThat(Collections.max(checkpointCuts)).isGreaterThan(150);
+
+        views.projector.dropThrough(Collections.max(checkpointCuts));
+        VIEW_NODE_IDS.forEach(nodeId -> views.simulation.node(nodeId).crash());
+        views.startViewNode(0);
+
+        assertThat(views.read(0, ReadRequest.ofPartition(0, views.writeCut(20))).failure())
+                .isNull();
     }
 
     @Test

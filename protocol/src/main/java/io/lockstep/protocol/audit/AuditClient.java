@@ -1,9 +1,5 @@
 package io.lockstep.protocol.audit;
 
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,9 +14,13 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs jobs on audit workers. Use it on the loop of its lane. */
@@ -85,7 +85,12 @@ public final class AuditClient {
             rpc.endpoint().send(worker, new AuditMessage.CancelJob(jobId));
             onResult.accept(result);
         };
-        return pollWorker(worker, new AuditMessage.RunJob(jobId, job), resultType, job instanceof AuditJob.DigestReplica ? acknowledge : onResult, onError);
+        return pollWorker(
+                worker,
+                new AuditMessage.RunJob(jobId, job),
+                resultType,
+                job instanceof AuditJob.DigestReplica ? acknowledge : onResult,
+                onError);
     }
 
     /**
@@ -126,14 +131,15 @@ public final class AuditClient {
         ReferenceRun(AuditJob.DigestReference job) {
             workers = job.workers();
             request = new AuditMessage.RunJob(rpc.endpoint().loop().random().nextLong(), job);
-admission = new AuditMessage.AdmitJob(request.jobId(), job);
-}
+            admission = new AuditMessage.AdmitJob(request.jobId(), job);
+        }
 
         void start(Consumer<AuditMessage.Digested> onResult, Runnable onEnd, Consumer<SqlError> onError) {
             renewLeases();
             Map<Integer, Address> firstWorkersByNodeId = new TreeMap<>();
             workers.forEach(worker -> firstWorkersByNodeId.putIfAbsent(worker.nodeId(), worker));
-            admitRemaining(firstWorkersByNodeId.values().iterator(), () -> runWorkers(onResult, onEnd, onError), onError);
+            admitRemaining(
+                    firstWorkersByNodeId.values().iterator(), () -> runWorkers(onResult, onEnd, onError), onError);
         }
 
         /** Every run reserves its nodes in the same order, so no two wait for each other. */
@@ -143,7 +149,10 @@ admission = new AuditMessage.AdmitJob(request.jobId(), job);
                 return;
             }
             admittedWorkers.add(remaining.next());
-            polls.add(pollWorker(admittedWorkers.getLast(), admission, AuditMessage.Admitted.class,
+            polls.add(pollWorker(
+                    admittedWorkers.getLast(),
+                    admission,
+                    AuditMessage.Admitted.class,
                     _ -> admitRemaining(remaining, onAdmitted, onError),
                     error -> {
                         cancel();
@@ -177,16 +186,18 @@ admission = new AuditMessage.AdmitJob(request.jobId(), job);
             renewalTimer.cancel();
             polls.forEach(Cancellable::cancel);
             sendToLeaseHolders(new AuditMessage.CancelJob(request.jobId()));
-admittedWorkers.clear();
+            admittedWorkers.clear();
             finishedWorkers.clear();
         }
 
         private void sendToLeaseHolders(AuditMessage message) {
-Stream.concat(admittedWorkers.stream(), finishedWorkers.stream()).distinct().forEach(worker -> rpc.endpoint().send(worker, message));
-}
+            Stream.concat(admittedWorkers.stream(), finishedWorkers.stream())
+                    .distinct()
+                    .forEach(worker -> rpc.endpoint().send(worker, message));
+        }
 
-private void renewLeases() {
-sendToLeaseHolders(new AuditMessage.RenewLease(request.jobId()));
+        private void renewLeases() {
+            sendToLeaseHolders(new AuditMessage.RenewLease(request.jobId()));
             renewalTimer = rpc.endpoint().loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, this::renewLeases);
         }
     }

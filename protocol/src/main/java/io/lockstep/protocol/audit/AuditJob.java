@@ -31,6 +31,7 @@ public sealed interface AuditJob {
             List<Integer> workerIndexByShard,
             int bucketCount,
             List<Integer> sampledBuckets,
-            boolean isBackground, boolean isExclusive)
+            boolean isBackground,
+            boolean isExclusive)
             implements AuditJob {}
 }

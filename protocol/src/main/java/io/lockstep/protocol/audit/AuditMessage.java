@@ -1,9 +1,9 @@
 package io.lockstep.protocol.audit;
 
-import io.lockstep.protocol.view.SampledRow;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.AuditRecord;
+import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
 import java.util.List;
@@ -21,8 +21,8 @@ public sealed interface AuditMessage extends Message {
 
     record Admitted() implements AuditMessage {}
 
-/** Keeps a job that its caller no longer polls. */
-record RenewLease(long jobId) implements AuditMessage {}
+    /** Keeps a job that its caller no longer polls. */
+    record RenewLease(long jobId) implements AuditMessage {}
 
     record CancelJob(long jobId) implements AuditMessage {}
 
@@ -50,5 +50,6 @@ record RenewLease(long jobId) implements AuditMessage {}
      * @param producerId changes if the job has restarted on the sender
      * @param remainingBytes how much of the following pages must be appended to {@code packedRows} to complete its last row
      */
-    record ExchangePage(long producerId, byte[] packedRows, int remainingBytes, boolean isLast) implements AuditMessage {}
+    record ExchangePage(long producerId, byte[] packedRows, int remainingBytes, boolean isLast)
+            implements AuditMessage {}
 }

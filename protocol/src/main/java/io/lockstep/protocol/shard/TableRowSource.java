@@ -4,6 +4,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.PageRequestSlot;
 import io.lockstep.sql.executor.RowPage;
@@ -24,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads key ranges of a table from several shards at a time. The first page of each range is small, so that look-ups,
- * small tables and queries with a LIMIT can ask many shards at once.
+ * small tables and queries with a LIMIT can ask many shards at once. Ranges with wide rows are read one page at a time.
  */
 final class TableRowSource implements RowSource {
     private static final int PAGE_GROWTH_FACTOR = 8;
     private static final int SMALL_PAGES_PER_FULL_PAGE = 8;
+    private static final int MAX_NARROW_ROW_BYTES = 128 << 10;
 
     private final TableScans scans;
     private final long storageId;
@@ -37,6 +39,7 @@ final class TableRowSource implements RowSource {
     private final PackedRows.RowDecoder<Object[]> decoder;
     private final long rowLimitPerRange;
     private final ArrayDeque<Cursor> idleCursors = new ArrayDeque<>();
+    private final ArrayDeque<Cursor> idleWideCursors = new ArrayDeque<>();
     private final Set<Cursor> activeCursors = new LinkedHashSet<>();
     private final ArrayDeque<BufferedPage> pages = new ArrayDeque<>();
     private final PageRequestSlot request = new PageRequestSlot();
@@ -44,7 +47,10 @@ final class TableRowSource implements RowSource {
     /** How many more small pages may be requested or buffered. */
     private int freeSlotCount;
 
-    private record BufferedPage(byte[] packedRows, int slotCount) {}
+    /** Whether a page that may have a wide row is requested or buffered. */
+    private boolean hasWidePage;
+
+    private record BufferedPage(byte[] packedRows, int slotCount, boolean isWide) {}
 
     TableRowSource(
             TableScans scans,
@@ -83,6 +89,7 @@ final class TableRowSource implements RowSource {
         activeCursors.forEach(cursor -> cursor.call.cancel());
         activeCursors.clear();
         idleCursors.clear();
+        idleWideCursors.clear();
         pages.clear();
     }
 
@@ -92,6 +99,11 @@ final class TableRowSource implements RowSource {
         }
         BufferedPage page = pages.poll();
         freeSlotCount += page == null ? 0 : page.slotCount();
+        hasWidePage &= page == null || !page.isWide();
+        if (!hasWidePage && !idleWideCursors.isEmpty()) {
+            hasWidePage = true;
+            idleWideCursors.removeFirst().requestPage();
+        }
         while (!idleCursors.isEmpty() && freeSlotCount > 0) {
             idleCursors.removeFirst().requestPage();
         }
@@ -110,6 +122,7 @@ final class TableRowSource implements RowSource {
         private int pageBytes =
                 Math.min(ScanRequest.SMALL_PAGE_BYTES, scans.prefetch().pageBytes());
         private long rowCount;
+        private boolean isWide;
         private Cancellable call = Cancellable.NONE;
 
         Cursor(int shardId, KeyRange range) {
@@ -133,12 +146,30 @@ final class TableRowSource implements RowSource {
             int slotCount = message.isSmall() ? 1 : SMALL_PAGES_PER_FULL_PAGE;
             freeSlotCount -= slotCount;
             activeCursors.add(this);
-            call = scans.scanner().scan(message, page -> onPage(page, slotCount), request::fail);
+            call = scans.scanner()
+                    .scan(
+                            isWide ? message : message.withMaxRowBytes(MAX_NARROW_ROW_BYTES),
+                            page -> onPage(page, slotCount),
+                            error -> onError(error, slotCount));
+        }
+
+        private void onError(SqlError error, int slotCount) {
+            if (isWide
+                    || !scans.prefetch().allowsWideRows()
+                    || !error.sqlState().equals(SqlState.OUT_OF_MEMORY)) {
+                request.fail(error);
+                return;
+            }
+            isWide = true;
+            activeCursors.remove(this);
+            idleWideCursors.add(this);
+            freeSlotCount += slotCount;
+            deliverPage();
         }
 
         private void onPage(ScanPage page, int slotCount) {
             activeCursors.remove(this);
-            pages.add(new BufferedPage(page.packedRows(), slotCount));
+            pages.add(new BufferedPage(page.packedRows(), slotCount, isWide));
             rowCount += page.rowCount();
             if (page.nextKey() != null && rowCount < rowLimitPerRange) {
                 if (access == ScanRequest.Access.BACKWARD) {
@@ -148,7 +179,7 @@ final class TableRowSource implements RowSource {
                 }
                 pageBytes = Math.min(
                         PAGE_GROWTH_FACTOR * pageBytes, scans.prefetch().pageBytes());
-                idleCursors.addFirst(this);
+                (isWide ? idleWideCursors : idleCursors).addFirst(this);
             }
             deliverPage();
         }

@@ -32,18 +32,26 @@ public record TableScans(
     /** Beyond this limit, the first rows of each page are most of its rows. */
     private static final int MAX_TOP_ROWS = 2048;
 
-    /** How many full pages are requested or buffered at a time, and how many stored bytes each covers. */
-    public record Prefetch(int pageCount, int pageBytes) {
+    /**
+     * How many full pages are requested or buffered at a time, and how many stored bytes each covers.
+     *
+     * @param allowsWideRows whether to read stored rows over 128 KiB, one page at a time, or to fail with 53200
+     */
+    public record Prefetch(int pageCount, int pageBytes, boolean allowsWideRows) {
 
         /** Keeps one event loop supplied from its own node. */
-        public static final Prefetch LOCAL = new Prefetch(2, 1 << 20);
+        public static final Prefetch LOCAL = new Prefetch(2, 1 << 20, true);
 
         /** Occupies a core for only a fraction of a millisecond at a time. */
-        public static final Prefetch MINIMAL = new Prefetch(1, 64 << 10);
+        public static final Prefetch MINIMAL = new Prefetch(1, 64 << 10, true);
 
         /** Keeps many nodes busy. */
         public static Prefetch forCluster(TuningConfig tuning) {
-            return new Prefetch(8, tuning.scanPageBytes());
+            return new Prefetch(8, tuning.scanPageBytes(), true);
+        }
+
+        public Prefetch withoutWideRows() {
+            return new Prefetch(pageCount, pageBytes, false);
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 public record RowDigests(long[] hashSums, long[] rowCounts) {
     public static final int BYTES_PER_BUCKET = 2 * Long.BYTES;
 
-public static RowDigests createEmpty(int bucketCount) {
+    public static RowDigests createEmpty(int bucketCount) {
         return new RowDigests(new long[bucketCount], new long[bucketCount]);
     }
 
@@ -50,9 +50,9 @@ public static RowDigests createEmpty(int bucketCount) {
             }
         }
         if (copiedEnd == start) {
-return KeyCodec.hash(bytes, start, end - start);
-}
-output.writeBytes(bytes, copiedEnd, end - copiedEnd);
+            return KeyCodec.hash(bytes, start, end - start);
+        }
+        output.writeBytes(bytes, copiedEnd, end - copiedEnd);
         return KeyCodec.hash(output.array(), outputStart, output.size() - outputStart);
     }
 

@@ -1,11 +1,12 @@
 package io.lockstep.protocol.view;
 
+import com.google.common.base.Ascii;
 import io.lockstep.storage.RowCodec;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import com.google.common.base.Ascii;
-import java.util.List;
+
 /**
  * What an audit keeps of a row in a differing bucket. Its size does not depend on the width of the row.
  *
@@ -26,7 +27,8 @@ public record SampledRow(long hash, byte @Nullable [] shortenedRow) {
             if (sampleBytes >= MAX_SAMPLE_BYTES) {
                 return new SampledRow(hash, null);
             }
-            byte[] shortened = RowCodec.encode(Arrays.stream(row.get()).map(Sampler::truncateValue).toArray());
+            byte[] shortened = RowCodec.encode(
+                    Arrays.stream(row.get()).map(Sampler::truncateValue).toArray());
             sampleBytes += shortened.length;
             return new SampledRow(hash, shortened);
         }
@@ -36,7 +38,8 @@ public record SampledRow(long hash, byte @Nullable [] shortenedRow) {
             return switch (value) {
                 case String text -> Ascii.truncate(text, length, "");
                 case byte[] bytes -> Arrays.copyOf(bytes, Math.min(bytes.length, length));
-                case List<?> elements -> elements.stream().limit(length).map(Sampler::truncateValue).toList();
+                case List<?> elements ->
+                    elements.stream().limit(length).map(Sampler::truncateValue).toList();
                 case null, default -> value;
             };
         }

@@ -36,7 +36,12 @@ public final class RpcEndpoint {
 
     record KeepAliveResponse(boolean isWaiting) implements Message {}
 
-    private record PendingCall(Consumer<Message> onResponse, long timeoutNanos, Runnable onExpiry, Cancellable timer) {}
+    private record PendingCall(
+            Consumer<Message> onResponse,
+            Runnable onKeepAlive,
+            long timeoutNanos,
+            Runnable onExpiry,
+            Cancellable timer) {}
 
     private record Responder(RpcEndpoint rpc, Address caller, long callId) implements Consumer<Message> {
         @Override
@@ -72,12 +77,23 @@ public final class RpcEndpoint {
     /** Sends {@code request} once. Unless the call is cancelled, exactly one of the callbacks runs. */
     public Cancellable call(
             Address destination, Message request, long timeoutNanos, Consumer<Message> onResponse, Runnable onTimeout) {
+        return call(destination, request, timeoutNanos, onResponse, onTimeout, () -> {});
+    }
+
+    /** Also runs {@code onKeepAlive} whenever the callee {@link #keepAlive renews the timeout}. */
+    public Cancellable call(
+            Address destination,
+            Message request,
+            long timeoutNanos,
+            Consumer<Message> onResponse,
+            Runnable onTimeout,
+            Runnable onKeepAlive) {
         if (lastCallId == 0) {
             // A well-known address can receive responses to the calls of an earlier process.
             lastCallId = endpoint.loop().random().nextLong();
         }
         long callId = ++lastCallId;
-        startTimer(callId, onResponse, timeoutNanos, () -> {
+        startTimer(callId, onResponse, onKeepAlive, timeoutNanos, () -> {
             pendingCalls.remove(callId);
             onTimeout.run();
         });
@@ -100,18 +116,24 @@ public final class RpcEndpoint {
         return responder instanceof Responder call ? new KeepAliveTimer(call, onAbandoned) : Cancellable.NONE;
     }
 
-    private void startTimer(long callId, Consumer<Message> onResponse, long timeoutNanos, Runnable onExpiry) {
+    private void startTimer(
+            long callId, Consumer<Message> onResponse, Runnable onKeepAlive, long timeoutNanos, Runnable onExpiry) {
         pendingCalls.put(
                 callId,
                 new PendingCall(
-                        onResponse, timeoutNanos, onExpiry, endpoint.loop().schedule(timeoutNanos, onExpiry)));
+                        onResponse,
+                        onKeepAlive,
+                        timeoutNanos,
+                        onExpiry,
+                        endpoint.loop().schedule(timeoutNanos, onExpiry)));
     }
 
     private boolean tryRenewTimeout(long callId) {
         PendingCall call = pendingCalls.get(callId);
         if (call != null) {
             call.timer().cancel();
-            startTimer(callId, call.onResponse(), call.timeoutNanos(), call.onExpiry());
+            startTimer(callId, call.onResponse(), call.onKeepAlive(), call.timeoutNanos(), call.onExpiry());
+            call.onKeepAlive().run();
         }
         return call != null;
     }

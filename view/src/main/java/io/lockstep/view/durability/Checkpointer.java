@@ -110,7 +110,7 @@ public final class Checkpointer {
     }
 
     public void addFrame(Frame frame) {
-        bytesSinceCheckpoint += frame.sizeBytes();
+        bytesSinceCheckpoint += frame.payload().length == 0 ? 0 : frame.sizeBytes();
         logWriter.addFrame(frame);
     }
 

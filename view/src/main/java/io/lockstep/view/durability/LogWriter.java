@@ -16,6 +16,8 @@ import java.util.function.LongSupplier;
 /** Collects the applied frames of one replica, and appends them to its {@link FrameLog} off the event loop. */
 final class LogWriter {
     private static final long INTERVAL_NANOS = SECONDS.toNanos(2);
+    /** Frames without changes only record progress, which lets projectors drop their own empty output. */
+    private static final long IDLE_INTERVAL_NANOS = SECONDS.toNanos(20);
 
     private final EventLoop loop;
     private final FrameLog log;
@@ -53,11 +55,22 @@ final class LogWriter {
     }
 
     void addFrame(Frame frame) {
-        if (!isReplaying) {
-            reservation.add(frame);
-            unloggedFrames.add(frame);
-            unloggedBytes += frame.sizeBytes();
+        if (isReplaying) {
+            return;
         }
+        Frame merged = frame;
+        if (!unloggedFrames.isEmpty() && isEmptyCut(unloggedFrames.getLast())) {
+            Frame empty = unloggedFrames.removeLast();
+
+            unloggedBytes -= empty.sizeBytes();
+            merged = new Frame(empty.firstCut(), frame.cut(), frame.part(), frame.isLast(), frame.payload());
+        }
+        // An idle replica must not keep the pool from becoming empty.
+        if (!isEmptyCut(merged)) {
+            reservation.add(merged);
+        }
+        unloggedFrames.add(merged);
+        unloggedBytes += merged.sizeBytes();
     }
 
     void finishReplay() {
@@ -71,7 +84,8 @@ final class LogWriter {
     }
 
     void appendIfDue() {
-        boolean isDue = loop.nowNanos() - lastWriteNanos >= INTERVAL_NANOS
+        boolean isIdle = unloggedFrames.size() == 1 && isEmptyCut(unloggedFrames.getFirst());
+        boolean isDue = loop.nowNanos() - lastWriteNanos >= (isIdle ? IDLE_INTERVAL_NANOS : INTERVAL_NANOS)
                 || unloggedBytes >= Math.min(BlockWrite.SLICE_BYTES, bufferBytes.getAsLong() / 4)
                 || reservation.isContended();
         if (!isDue || unloggedFrames.isEmpty() || isAppending) {
@@ -100,10 +114,14 @@ final class LogWriter {
         writer.releaseMemory();
     }
 
+    private static boolean isEmptyCut(Frame frame) {
+        return frame.payload().length == 0 && frame.part() == 0 && frame.isLast();
+    }
+
     private void finishAppend(List<Frame> frames) {
         isAppending = false;
         writer.releaseMemory();
-        frames.forEach(reservation::remove);
+        frames.stream().filter(frame -> !isEmptyCut(frame)).forEach(reservation::remove);
         onDurable.accept(frames.getLast().nextPosition());
     }
 }

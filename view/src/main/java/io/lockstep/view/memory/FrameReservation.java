@@ -52,7 +52,7 @@ public final class FrameReservation {
 
     /** Returns whether other frames may be waiting for these. */
     public boolean isContended() {
-        return wide.getReservedBytes() > 0 || heap.frames.hasWaiters();
+        return wide.getReservedBytes() > 0 || (narrow.getReservedBytes() > 0 && heap.frames.hasWaiters());
     }
 
     public void release() {

@@ -1,14 +1,19 @@
 package io.lockstep.view.read;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import java.util.Collection;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PageScanner} inside an epoch guard, and discards a result that the writer has invalidated meanwhile. */
@@ -19,6 +24,7 @@ final class GuardedReader implements AutoCloseable {
     private final EpochReclaimer.Guard guard;
     private final BlockAccess access;
     private final PageScanner scanner;
+    private boolean isTooCostly;
 
     GuardedReader(EpochReclaimer reclaimer, boolean mayBlock, long memoryLimitBytes, TuningConfig tuning) {
         guard = reclaimer.openGuard();
@@ -27,13 +33,19 @@ final class GuardedReader implements AutoCloseable {
     }
 
     /**
-     * Appends a page to {@code output}. Returns null if a block is evicted, a row needs more memory, the cut has expired
+     * Appends a page to {@code output}. Returns null if a block is evicted, a row needs more memory or time, the cut has expired
      * or the replica has closed. Unless it returns a page, {@code output} is unchanged.
      */
     @Nullable
     Page read(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
         int initialSize = output.size();
         access.reset(tables.getBlockSource(), program.memoryPerRowByte);
+        isTooCostly = false;
+        WorkMeter meter = program.isMetered ? WorkMeter.getCurrent() : null;
+        long previousLimit = meter == null ? 0 : meter.startBudget();
+        if (meter != null && meter.isInComputation()) {
+            scanner.setUnguardedExecutor(work -> executeUnguarded(work, tables, cut));
+        }
         guard.enter();
         try {
             if (isValid(tables, cut)) {
@@ -47,8 +59,17 @@ final class GuardedReader implements AutoCloseable {
                 output.setSize(initialSize);
                 throw failure;
             }
+        } catch (WorkInterruption interruption) {
+            if (meter == null || meter.isInComputation()) {
+                output.setSize(initialSize);
+                throw interruption;
+            }
+            isTooCostly = true;
         } finally {
             guard.exit();
+            if (meter != null) {
+                meter.endBudget(previousLimit);
+            }
         }
         output.setSize(initialSize);
         return null;
@@ -59,6 +80,11 @@ final class GuardedReader implements AutoCloseable {
         return access.getRequiredMemoryBytes();
     }
 
+    /** Returns whether the last read has met a row that only a {@code Computation} may evaluate. */
+    boolean isTooCostly() {
+        return isTooCostly;
+    }
+
     Collection<LoadedBlock> getLoadedBlocks() {
         return access.getLoadedBlocks();
     }
@@ -66,6 +92,15 @@ final class GuardedReader implements AutoCloseable {
     @Override
     public void close() {
         guard.close();
+    }
+
+    /** An expression may take minutes, and no replica of the node could free a block meanwhile. */
+    private int executeUnguarded(IntSupplier work, IndexTables tables, long cut) {
+        guard.exit();
+        int result = work.getAsInt();
+        guard.enter();
+        checkState(isValid(tables, cut), "cut %s is no longer readable", cut);
+        return result;
     }
 
     private boolean isValid(IndexTables tables, long cut) {

@@ -7,6 +7,7 @@ import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.PortableContext;
@@ -17,6 +18,7 @@ import io.lockstep.view.table.RowCursor;
 import io.lockstep.view.table.SortedTable;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Produces one bounded page of a read. It owns the buffers of one reader, and runs inside that reader's epoch guard. */
@@ -43,6 +45,14 @@ final class PageScanner {
     private int entryLimit;
     private int maxBatchSize;
     private int outputLimit;
+    private @Nullable WorkMeter meter;
+    private long unitLimit;
+    private @Nullable UnguardedExecutor unguardedExecutor;
+
+    /** Runs work that uses only the buffer, outside the epoch guard. */
+    interface UnguardedExecutor {
+        int execute(IntSupplier work);
+    }
 
     PageScanner(BlockAccess access, int maxPageEntries) {
         this.access = access;
@@ -50,6 +60,11 @@ final class PageScanner {
         cursor = new RowCursor(access);
         batch = new RowBatch(access);
         rowEncoder = new RowEncoder(access, batch);
+    }
+
+    /** Makes each page one batch, whose expressions {@code executor} evaluates, however long that takes. */
+    void setUnguardedExecutor(UnguardedExecutor executor) {
+        unguardedExecutor = executor;
     }
 
     /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
@@ -62,6 +77,10 @@ final class PageScanner {
         maxBatchSize = RowBatch.CAPACITY;
         entryLimit = program.encoding instanceof RowEncoding.RowHashes ? MAX_AUDIT_PAGE_ENTRIES : maxPageEntries;
         outputLimit = output.size() + MAX_PAGE_BYTES;
+        meter = program.isMetered ? WorkMeter.getCurrent() : null;
+        unitLimit = meter == null || unguardedExecutor != null
+                ? Long.MAX_VALUE
+                : meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
         ReadRequest next = remainingLimit > 0 ? scanRows(program, tables, request, cut, output) : null;
         return new Page(cut, rowCount, EMPTY, next);
     }
@@ -82,7 +101,9 @@ final class PageScanner {
                 return rescanBatchByRow(program, tables, request, cut, output);
             }
 
-            int lastRow = writeBatch(program, output);
+            int lastRow = unguardedExecutor == null
+                    ? writeBatch(program, output)
+                    : unguardedExecutor.execute(() -> writeBatch(program, output));
             if (remainingLimit == 0) {
                 checkErrorsThroughRow(tables, request, cut, lastRow);
                 return null;
@@ -94,7 +115,7 @@ final class PageScanner {
                 checkErrors(tables, request.from(), request.to(), cut);
                 return null;
             }
-            if (hasReachedWorkLimit()) {
+            if (hasReachedWorkLimit() || unguardedExecutor != null) {
                 return continueAt(
                         tables,
                         request,
@@ -141,11 +162,20 @@ final class PageScanner {
     /** Returns the row at which the limit was reached or the page became full, or else the size of the batch. */
     private int writeBatch(ReadProgram program, ByteWriter output) {
         int row = 0;
-        while (row < batch.size() && writeCopies(program, row, output) && remainingLimit > 0) {
+        while (row < batch.size() && tryStartRow() && writeCopies(program, row, output) && remainingLimit > 0) {
             row++;
         }
         rowEncoder.flush(program, output);
         return row;
+    }
+
+    /** Returns false if the expressions of the earlier rows have used up the page's work. */
+    private boolean tryStartRow() {
+        if (meter == null) {
+            return true;
+        }
+        meter.startStep();
+        return meter.getTotalUnits() < unitLimit;
     }
 
     /** Returns false if the page is full. {@link #remainingOffset} is then the number of copies already consumed. */

@@ -3,6 +3,7 @@ package io.lockstep.view.read;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
@@ -61,6 +62,8 @@ final class ReadProgram {
     final ColumnEncoder[] columnEncoders;
 
     final boolean hasComputedColumns;
+    /** Whether the cost of a row can be out of proportion to its size, so that the read needs a {@link WorkMeter}. */
+    final boolean isMetered;
 
     /** The most result columns that one stored field fills. */
     final int maxFieldCopies;
@@ -97,6 +100,9 @@ final class ReadProgram {
         columnEncoders = encoding instanceof RowEncoding.DataRows dataRows
                 ? compileEncoders(outputs, dataRows)
                 : new ColumnEncoder[0];
+        isMetered = filter != null
+                || hasComputedColumns
+                || outputs.stream().anyMatch(output -> output.type().isArray());
         boolean mayExpand = encoding instanceof RowEncoding.DataRows
                 && outputs.stream()
                         .map(Expression::type)

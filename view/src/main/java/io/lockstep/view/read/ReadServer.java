@@ -3,19 +3,14 @@ package io.lockstep.view.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.view.Page;
-import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
-import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
-import io.lockstep.runtime.memory.MemoryReservation;
-import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -29,26 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class ReadServer {
     private static final int MAX_CACHED_SHAPES = 1024;
     private static final int MAX_WAITING_READS = 8192;
-    /** What most reads from the disk need. One that needs more is repeated with a larger reservation. */
-    private static final int DISK_READ_MEMORY_BYTES = 512 << 10;
-    /** The caller gives up after two seconds, and nobody would receive the page. */
-    private static final long MEMORY_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
-    /** One row may borrow this multiple of the role's heap from the collector's reserve, since it is read alone. */
-    private static final int MAX_ROW_HEAP_FACTOR = 2;
-    /** A page is a third of its read's memory, or up to half, and must fit in a message. */
-    private static final long MAX_READ_MEMORY_BYTES = 2L * Endpoint.MAX_MESSAGE_BYTES - (4 << 20);
 
     private static final int MAX_CACHED_SHAPE_BYTES = 1 << 20;
     private static final int MAX_IDLE_OUTPUT_BYTES = 1 << 20;
     private static final int MAX_DISK_READS = 8;
+    /** Reads of wide or costly rows, running or waiting. */
+    private static final int MAX_LARGE_READS = 1024;
     /** Polling covers timeouts and the progress of the cluster feed. A published cut wakes the waiters at once. */
     private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
     private record PendingRead(
             ShapeReader shape, ViewMessage.Read read, long startNanos, Consumer<Message> responder) {}
-
-    /** Without a response, the read needs {@code requiredMemoryBytes} or, if that is 0, another cut or replica. */
-    private record BlockingResult(@Nullable Message response, long requiredMemoryBytes) {}
 
     private final EventLoop loop;
     private final ReadService service;
@@ -60,7 +46,7 @@ final class ReadServer {
     private final ArrayDeque<PendingRead> diskWaiters = new ArrayDeque<>();
     private final AtomicBoolean needsWakeUp = new AtomicBoolean();
     private boolean isPollScheduled;
-    private int waitingWideReadCount;
+    private int largeReadCount;
     private int diskReadCount;
     private long cachedShapeBytes;
 
@@ -114,72 +100,35 @@ final class ReadServer {
                 () -> pending.shape().tryRead(readable, pending.read().request(), output), output);
         if (response != null) {
             pending.responder().accept(response);
-        } else if (reader.getRequiredMemoryBytes() > 0) {
-            startWideRead(pending, readable, reader.getRequiredMemoryBytes());
+        } else if (reader.getRequiredMemoryBytes() > 0 || reader.isTooCostly()) {
+            startLargeRead(pending, readable);
         } else if (diskReadCount >= MAX_DISK_READS) {
             enqueue(diskWaiters, pending);
         } else {
             diskReadCount++;
-
-            service.heap.diskReads.reserveWhenAvailable(
-                    DISK_READ_MEMORY_BYTES,
-                    loop,
-                    memory -> startBlockingRead(pending, readable, memory, this::finishDiskRead));
+            startOffLoop(pending, readable, this::finishDiskRead);
         }
     }
 
-    private void startWideRead(PendingRead pending, ShapeReader.ReadableCut readable, long memoryBytes) {
-        long maxBytes = Math.min(MAX_READ_MEMORY_BYTES, MAX_ROW_HEAP_FACTOR * service.heap.getTotalBytes());
-        if (memoryBytes > Math.max(maxBytes, GuardedReader.DEFAULT_MEMORY_BYTES)) {
-            pending.responder()
-                    .accept(new ViewMessage.Failed(new SqlError(
-                                    SqlState.OUT_OF_MEMORY,
-                                    "reading one row of the view needs %d bytes of memory, and the limit is %d"
-                                            .formatted(memoryBytes, maxBytes))
-                            .withHint("Select fewer wide columns, or give the view nodes more memory.")));
-        } else if (waitingWideReadCount >= MAX_WAITING_READS) {
+    private void startLargeRead(PendingRead pending, ShapeReader.ReadableCut readable) {
+        if (largeReadCount >= MAX_LARGE_READS) {
             pending.responder().accept(new ViewMessage.Declined(Reason.OVERLOADED));
         } else {
-            waitingWideReadCount++;
-            service.heap.wideReads.reserveWhenAvailable(memoryBytes, loop, memory -> {
-                waitingWideReadCount--;
-                if (loop.nowNanos() - pending.startNanos() < MEMORY_TIMEOUT_NANOS) {
-                    startBlockingRead(pending, readable, memory, () -> {});
-                } else {
-                    memory.release();
-                    pending.responder().accept(new ViewMessage.Declined(Reason.OVERLOADED));
-                }
-            });
+            largeReadCount++;
+            startOffLoop(pending, readable, () -> largeReadCount--);
         }
     }
 
-    /** Repeats the whole read on a blocking thread, so that it completes however small the cache is. */
-    private void startBlockingRead(
-            PendingRead pending, ShapeReader.ReadableCut readable, MemoryReservation memory, Runnable onFinished) {
-        long memoryBytes = memory.getReservedBytes();
-        Consumer<BlockingResult> finish = result -> {
-            if (result.response() != null) {
-                pending.responder().accept(result.response());
-            } else if (result.requiredMemoryBytes() > 0) {
-                startWideRead(pending, readable, result.requiredMemoryBytes());
-            } else {
+    private void startOffLoop(PendingRead pending, ShapeReader.ReadableCut readable, Runnable onFinished) {
+        var read = new OffLoopRead(loop, service, readable, pending.read().request(), pending.responder(), response -> {
+            if (response == null) {
                 execute(pending);
+            } else {
+                pending.responder().accept(response);
             }
-            memory.release();
             onFinished.run();
-        };
-        loop.runBlocking(() -> readBlocking(readable, pending.read().request(), memoryBytes), finish, failure -> {
-            service.replicas.reportCorruption(readable.tables(), failure);
-            finish.accept(new BlockingResult(new ViewMessage.Declined(Reason.UNAVAILABLE), 0));
         });
-    }
-
-    private BlockingResult readBlocking(ShapeReader.ReadableCut readable, ReadRequest request, long memoryBytes) {
-        try (var blockingReader = new GuardedReader(service.reclaimer, true, memoryBytes, service.tuning)) {
-            ByteWriter rows = new ByteWriter(4096);
-            Message response = createResponse(() -> service.readPage(blockingReader, readable, request, rows), rows);
-            return new BlockingResult(response, blockingReader.getRequiredMemoryBytes());
-        }
+        read.startAttempt(reader.getRequiredMemoryBytes(), reader.isTooCostly());
     }
 
     private void finishDiskRead() {
@@ -189,7 +138,8 @@ final class ReadServer {
         }
     }
 
-    private static @Nullable Message createResponse(Supplier<@Nullable Page> read, ByteWriter rows) {
+    /** Returns null if {@code read} does. */
+    static @Nullable Message createResponse(Supplier<@Nullable Page> read, ByteWriter rows) {
         try {
             Page page = read.get();
             return page == null

@@ -1,5 +1,6 @@
 package io.lockstep.view.read;
 
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.PartitionKey;
@@ -13,6 +14,9 @@ public interface ReadableReplicas {
 
     /** Returns the newest cut that all the up-to-date replicas on this node have, so that a session's next read never waits. */
     long getCommonCut();
+
+    /** Keeps {@code cut} in the replicas that still have it, until the result is cancelled once. */
+    Cancellable pinCut(long cut);
 
     /** Offers blocks that a reader has loaded to the cache. */
     void offerBlocks(Collection<LoadedBlock> blocks);

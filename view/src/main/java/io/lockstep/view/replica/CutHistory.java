@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Decides which cuts the replicas of a node retain, from the recent progress of the cluster and from leased pins. */
 public final class CutHistory {
@@ -25,6 +26,7 @@ public final class CutHistory {
     private final long[] recentCuts = new long[MAX_LAG_TICKS + 1];
 
     private final Map<Address, Lease> leases = new LinkedHashMap<>();
+    private long[] localPins = {};
     private long[] pinnedCuts = {};
 
     public CutHistory(long latestCut) {
@@ -35,6 +37,14 @@ public final class CutHistory {
         System.arraycopy(recentCuts, 0, recentCuts, 1, MAX_LAG_TICKS);
         recentCuts[0] = latestCut;
         if (leases.values().removeIf(lease -> nowNanos - lease.renewedNanos() > ViewMessage.PinCuts.LEASE_NANOS)) {
+            collectPinnedCuts();
+        }
+    }
+
+    /** Replaces the cuts that running reads of this node need. */
+    public void setLocalPins(long[] cuts) {
+        if (!Arrays.equals(localPins, cuts)) {
+            localPins = cuts;
             collectPinnedCuts();
         }
     }
@@ -86,8 +96,9 @@ public final class CutHistory {
     }
 
     private void collectPinnedCuts() {
-        pinnedCuts = leases.values().stream()
-                .flatMapToLong(lease -> Arrays.stream(lease.pins().cuts()))
+        pinnedCuts = Stream.concat(
+                        leases.values().stream().map(lease -> lease.pins().cuts()), Stream.of(localPins))
+                .flatMapToLong(Arrays::stream)
                 .distinct()
                 .sorted()
                 .toArray();

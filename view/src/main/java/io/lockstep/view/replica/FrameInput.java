@@ -70,7 +70,7 @@ final class FrameInput {
                     memoryRequest = reservation.addWhenAvailable(
                             frame, context.loop(), () -> tasks.runGuarded(this::queueStreamFrame));
                     // The other replicas release memory by logging their frames.
-                    context.requestStep().run();
+                    context.requestPass().run();
                 }
             }
         } else if (queuedBytes < maxBytes && !isReadingLog && !isLogExhausted) {

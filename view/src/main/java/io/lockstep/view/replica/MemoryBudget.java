@@ -20,7 +20,7 @@ public final class MemoryBudget {
     /** The share of the cache and the heap together that directories and block metadata may take. */
     private static final double MAX_UNEVICTABLE_SHARE = 0.4;
 
-private static final long MIN_UNEVICTABLE_LIMIT_BYTES = 4 << 20;
+    private static final long MIN_UNEVICTABLE_LIMIT_BYTES = 4 << 20;
 
     private static final double EVICTION_THRESHOLD = 0.9;
     private static final double PRELOAD_THRESHOLD = 0.88;
@@ -43,7 +43,8 @@ private static final long MIN_UNEVICTABLE_LIMIT_BYTES = 4 << 20;
     private int replicaCount = 1;
 
     public MemoryBudget(long budgetBytes, long heapBytes) {
-        maxUnevictableBytes = Math.max(MIN_UNEVICTABLE_LIMIT_BYTES, (long) (MAX_UNEVICTABLE_SHARE * (budgetBytes + heapBytes)));
+        maxUnevictableBytes =
+                Math.max(MIN_UNEVICTABLE_LIMIT_BYTES, (long) (MAX_UNEVICTABLE_SHARE * (budgetBytes + heapBytes)));
         this.budgetBytes = budgetBytes;
         arenaLimit = budgetBytes;
         arena = new Arena(

@@ -11,9 +11,10 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /**
- * What the replicas of one node share.
+ * What one replica needs from its node.
  *
- * @param requestStep schedules a call of {@link ViewReplica#step} on every replica
+ * @param requestStep schedules a call of {@link ViewReplica#step} on this replica
+ * @param requestPass the same for every replica
  */
 public record ReplicaContext(
         NodeRuntime runtime,
@@ -24,7 +25,12 @@ public record ReplicaContext(
         MemoryBudget memory,
         ViewHeap heap,
         CutHistory history,
-        Runnable requestStep) {
+        Runnable requestStep,
+        Runnable requestPass) {
+    public ReplicaContext withRequestStep(Runnable value) {
+        return new ReplicaContext(runtime, cluster, rpc, subscriber, memory, heap, history, value, requestPass);
+    }
+
     EventLoop loop() {
         return rpc.endpoint().loop();
     }

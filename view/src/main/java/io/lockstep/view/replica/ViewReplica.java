@@ -2,12 +2,14 @@ package io.lockstep.view.replica;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
@@ -19,6 +21,7 @@ import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.memory.MemoryReservation;
+import io.lockstep.sql.SqlError;
 import io.lockstep.view.durability.Checkpoint;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.durability.Checkpointer;
@@ -48,13 +51,17 @@ import org.slf4j.LoggerFactory;
  * RECOVER  read the checkpoint, then RUN
  * RUN      a {@link ReplicaWriter} applies frames; COPY if they are no longer retained, DISCARD on corruption
  * DISCARD  delete the stored state, then COPY
- * COPY     download a sibling's checkpoint, then RECOVER; meanwhile the controller sees a failure
+ * COPY     download a sibling's checkpoint, with backoff after failures, then RECOVER; meanwhile the controller sees a failure
  * REMOVE   from any state: delete the stored state, then REMOVED
  * </pre>
  */
 public final class ViewReplica implements ReplicaWriter.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(ViewReplica.class);
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+    /** The delay doubles with each failure, up to about seven minutes. */
+    private static final int MAX_BACKOFF_EXPONENT = 11;
+
+    private static final long BACKOFF_RESET_NANOS = MINUTES.toNanos(30);
     /** How long after a sibling's last request this replica keeps projectors from dropping the frames that it needs. */
     private static final long TRANSFER_HOLD_NANOS = SECONDS.toNanos(15);
 
@@ -82,7 +89,10 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private final ReplicaStore store;
     private State state = State.RECOVER;
     private @Nullable ReplicaWriter writer;
-    private @Nullable String failure;
+    private @Nullable SqlError failure;
+    private ReplicaAdmission.Decision admission = new ReplicaAdmission.Wait();
+    private int failureCount;
+    private long lastFailureNanos;
     private boolean isBusy;
     private long retryAtNanos;
     private long holdUntilNanos;
@@ -106,6 +116,22 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         return state == State.REMOVED;
     }
 
+    /** Returns whether the node need not wait for this replica before it is up. */
+    public boolean isServingOrAbandoned() {
+        ReplicaWriter running = findWriter();
+        return failureCount > 1
+                || admission instanceof ReplicaAdmission.Quarantine
+                || (running != null && running.getTables().getAvailability() != IndexTables.Availability.CATCHING_UP);
+    }
+
+    /** The replica loads nothing until {@code decision} allows it. */
+    public void setAdmission(ReplicaAdmission.Decision decision) {
+        admission = decision;
+        if (decision instanceof ReplicaAdmission.Quarantine(SqlError cause)) {
+            quarantine(cause);
+        }
+    }
+
     public void remove() {
         if (state != State.REMOVED) {
             enter(State.REMOVE);
@@ -121,8 +147,13 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 onCorruption(cause);
             }
         }
-        if (!isBusy && context.loop().nowNanos() - retryAtNanos >= 0 && (writer == null || writer.tryRelease())) {
+        if (writer != null && writer.tryRelease()) {
             writer = null;
+        }
+        if (writer == null && !isBusy && context.loop().nowNanos() - retryAtNanos >= 0) {
+            if ((state == State.RECOVER || state == State.COPY) && !(admission instanceof ReplicaAdmission.Run)) {
+                return false;
+            }
             switch (state) {
                 case RECOVER -> recover();
                 case DISCARD -> runBlocking(0, this::deleteStoredState, _ -> advance(State.DISCARD, State.COPY));
@@ -152,7 +183,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 reportedCheckpointCut,
                 0,
                 0,
-                failure == null ? null : ReplicaFailures.create(failure),
+                failure,
                 running == null ? 0 : running.getTables().getReadCost());
     }
 
@@ -218,7 +249,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     }
 
     /** Stops serving at once, and replaces the state with a sibling's. */
-    public void quarantine(String reason) {
+    public void quarantine(SqlError reason) {
         if (state == State.RUN || state == State.RECOVER) {
             failure = reason;
             enter(State.DISCARD);
@@ -231,7 +262,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 "Projectors no longer retain the input of {} of view {}; copying a sibling",
                 key,
                 definition.relationName());
-        failure = "its input is no longer retained";
+        failure = ReplicaFailures.create("its input is no longer retained");
         enter(State.COPY);
     }
 
@@ -239,7 +270,11 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     public void onCorruption(Exception cause) {
         LOG.error("Discarding {} of view {}", key, definition.relationName(), cause);
         context.runtime().metrics().counter("lockstep.view.corruptions").increment();
-        quarantine("its state is unreadable: " + cause);
+        long nowNanos = context.loop().nowNanos();
+        failureCount = nowNanos - lastFailureNanos > BACKOFF_RESET_NANOS ? 1 : failureCount + 1;
+        lastFailureNanos = nowNanos;
+        retryAtNanos = nowNanos + (RETRY_DELAY_NANOS << Math.min(failureCount - 1, MAX_BACKOFF_EXPONENT));
+        quarantine(ReplicaFailures.convert(cause));
     }
 
     private void enter(State next) {
@@ -340,6 +375,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 result -> {
                     isBusy = false;
                     onSuccess.accept(result);
+                    context.requestStep().run();
                 },
                 cause -> {
                     isBusy = false;

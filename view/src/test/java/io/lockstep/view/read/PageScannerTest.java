@@ -255,7 +255,7 @@ class PageScannerTest {
                 .containsExactlyElementsOf(expected);
     }
 
-    private static IndexLayout createLookupLayout() {
+    static IndexLayout createLookupLayout() {
         List<Expression> columns =
                 List.of(new Expression.Column(0, SqlType.BIGINT), new Expression.Column(1, SqlType.TEXT));
         var lookup = new IndexLayout.Lookup(
@@ -290,7 +290,7 @@ class PageScannerTest {
         return messages.toByteArray();
     }
 
-    private static IndexLayout createLayout(SqlType type) {
+    static IndexLayout createLayout(SqlType type) {
         List<Expression> columns = List.of(new Expression.Column(0, type));
         return new IndexLayout(
                 new Plan.Project(new Plan.Values(List.of(), List.of(type)), columns),

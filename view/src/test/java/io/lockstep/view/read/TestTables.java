@@ -8,8 +8,11 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.Computation;
+import io.lockstep.simulation.Simulation;
 import io.lockstep.view.ViewModel;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
@@ -19,10 +22,12 @@ import io.lockstep.view.table.DiskBlock;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LoadedBlock;
 import io.lockstep.view.table.VersionedTable;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -121,6 +126,9 @@ final class TestTables implements BlockSource {
         try (var reader = new GuardedReader(reclaimer, true, Long.MAX_VALUE, TuningConfig.DEFAULT)) {
             for (ReadRequest next = request; next != null; ) {
                 Page page = reader.read(program, tables, next, next.cut(), output);
+                if (reader.isTooCostly()) {
+                    page = readInComputation(program, next, output);
+                }
                 if (page == null) {
                     return null;
                 }
@@ -128,6 +136,21 @@ final class TestTables implements BlockSource {
             }
         }
         return output.toByteArray();
+    }
+
+    private @Nullable Page readInComputation(ReadProgram program, ReadRequest request, ByteWriter output) {
+        var simulation = new Simulation(1);
+        EventLoop loop = simulation.node(0).start().loop(0);
+        var result = new CompletableFuture<Optional<Page>>();
+        try (var reader = new GuardedReader(reclaimer, true, Long.MAX_VALUE, TuningConfig.DEFAULT)) {
+            loop.execute(() -> Computation.start(
+                    loop,
+                    () -> Optional.ofNullable(reader.read(program, tables, request, request.cut(), output)),
+                    result::complete,
+                    result::completeExceptionally));
+            simulation.runUntil(result::isDone, Duration.ofMinutes(1));
+        }
+        return result.join().orElse(null);
     }
 
     private void loadMissingBlocks() {

@@ -41,6 +41,9 @@ final class RoutedRead implements Cancellable {
     private final Map<Integer, Cancellable> callsByNodeId = new LinkedHashMap<>();
     private final Map<Integer, Reason> roundReasons = new HashMap<>();
     private Cancellable timer = Cancellable.NONE;
+    /** The replica that has last reported work on a wide or costly row. While its call lasts, the read waits for it alone. */
+    private @Nullable Integer workingNodeId;
+
     private boolean acceptsLag;
     private boolean hasBehindReplica;
     private boolean countsAsForwarded;
@@ -91,6 +94,8 @@ final class RoutedRead implements Cancellable {
         if (dataflow == null || roundReasons.containsValue(Reason.RETIRED)) {
             cancel();
             callback.onDataflowRetired();
+        } else if (callsByNodeId.containsKey(workingNodeId)) {
+            timer = Cancellable.NONE;
         } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
                 || (hasBehindReplica && hasExceededLimit())) {
             fail(createError(hasBehindReplica ? Reason.BEHIND : Reason.UNAVAILABLE, dataflow));
@@ -119,7 +124,8 @@ final class RoutedRead implements Cancellable {
                         read,
                         CALL_TIMEOUT_NANOS,
                         response -> onResponse(nodeId, response),
-                        () -> onDeclined(nodeId, Reason.UNAVAILABLE)));
+                        () -> onDeclined(nodeId, Reason.UNAVAILABLE),
+                        () -> workingNodeId = nodeId));
         timer = router.loop.schedule(router.getHedgeDelayNanos(nodeId, callsByNodeId.size()), this::advance);
         return true;
     }

@@ -1,9 +1,5 @@
 package io.lockstep.protocol.view.client;
 
-import io.lockstep.storage.RowCodec;
-import io.lockstep.protocol.view.SampledRow;
-import io.lockstep.storage.PackedRows;
-import io.lockstep.runtime.codec.ByteWriter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +10,7 @@ import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
 import io.lockstep.runtime.Address;
@@ -22,9 +19,12 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
+import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -96,9 +96,12 @@ public final class ViewAuditClient {
         List<SampledRow> rows = new ArrayList<>();
         SampledRow.Sampler sampler = new SampledRow.Sampler();
         PackedRows.RowDecoder<SampledRow> sampleRow = (bytes, offset, length) -> sampler.sampleRow(
-                RowDigests.hashStoredRow(bytes, offset, length, new ByteWriter()), () -> RowCodec.decode(bytes, offset, length));
+                RowDigests.hashStoredRow(bytes, offset, length, new ByteWriter()),
+                () -> RowCodec.decode(bytes, offset, length));
         Predicate<Page> addPage = page -> {
-            PackedRows.decodeLazily(page.rows(), sampleRow).stream().limit(maxRows - rows.size()).forEach(rows::add);
+            PackedRows.decodeLazily(page.rows(), sampleRow).stream()
+                    .limit(maxRows - rows.size())
+                    .forEach(rows::add);
             return rows.size() < maxRows;
         };
         byte[] shape = encodeShape(replica, columnCount, buckets);

@@ -10,10 +10,9 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.Test;
 
 /** Deletes the rows of one index key in order, while read-only transactions keep a cut from before the first deletion. */
-class OpenSnapshotIT {
+final class OpenSnapshotScenario implements ViewScenario {
     private static final int BATCH_ROW_COUNT = 1000;
     /** At the full size, the deletions end just before the limit of one hour on the age of a cut. */
     private static final int BATCH_COUNT = SmallCluster.chooseSize(50, 3500);
@@ -22,28 +21,29 @@ class OpenSnapshotIT {
     private static final int BATCHES_PER_CHECK = SmallCluster.chooseSize(10, 50);
     private static final long ROW_COUNT = (long) BATCH_ROW_COUNT * (BATCH_COUNT + 1);
 
-    @Test
-    void snapshotsKeepTheirRowsDuringDeletions() throws Exception {
-        try (SmallCluster cluster = SmallCluster.start()) {
-            cluster.nodes()
-                    .execute(
-                            "CREATE TABLE jobs (batch bigint, id bigint, queue bigint, payload text, PRIMARY KEY (batch, id))",
-                            "SET lockstep.atomicity = 'per_key'",
-                            "INSERT INTO jobs SELECT i / %d, i, 1, md5(i::text) FROM generate_series(0, %d) i"
-                                    .formatted(BATCH_ROW_COUNT, ROW_COUNT - 1),
-                            "CREATE MATERIALIZED VIEW job_queue AS SELECT queue, id, payload FROM jobs",
-                            "CREATE INDEX ON job_queue (queue, id)");
-            try (Snapshot view = new Snapshot(cluster.nodes().connect(1), "job_queue");
-                    Snapshot table = new Snapshot(cluster.nodes().connect(2), "jobs")) {
-                deleteBatches(cluster, List.of(view, table));
-                view.checkRestOfCursor();
-                table.checkRestOfCursor();
-            }
-            cluster.runLifecycle(
-                    () -> assertThat(cluster.query(1, "SELECT count(*), min(id) FROM job_queue WHERE queue = 1"))
-                            .isEqualTo(BATCH_ROW_COUNT + "," + (ROW_COUNT - BATCH_ROW_COUNT)),
-                    "job_queue");
+    @Override
+    public List<String> createViews(SmallCluster cluster) throws SQLException {
+        cluster.nodes()
+                .execute(
+                        "CREATE TABLE jobs (batch bigint, id bigint, queue bigint, payload text, PRIMARY KEY (batch, id))",
+                        "SET lockstep.atomicity = 'per_key'",
+                        "INSERT INTO jobs SELECT i / %d, i, 1, md5(i::text) FROM generate_series(0, %d) i"
+                                .formatted(BATCH_ROW_COUNT, ROW_COUNT - 1),
+                        "CREATE MATERIALIZED VIEW job_queue AS SELECT queue, id, payload FROM jobs",
+                        "CREATE INDEX ON job_queue (queue, id)");
+        try (Snapshot view = new Snapshot(cluster.nodes().connect(1), "job_queue");
+                Snapshot table = new Snapshot(cluster.nodes().connect(2), "jobs")) {
+            deleteBatches(cluster, List.of(view, table));
+            view.checkRestOfCursor();
+            table.checkRestOfCursor();
         }
+        return List.of("job_queue");
+    }
+
+    @Override
+    public void checkViews(SmallCluster cluster) throws SQLException {
+        assertThat(cluster.query(1, "SELECT count(*), min(id) FROM job_queue WHERE queue = 1"))
+                .isEqualTo(BATCH_ROW_COUNT + "," + (ROW_COUNT - BATCH_ROW_COUNT));
     }
 
     private static void deleteBatches(SmallCluster cluster, List<Snapshot> snapshots) throws SQLException {
