@@ -60,6 +60,12 @@ public final class ControllerHost {
             followPlacement();
             clusterView().addMetadataListener(rpc.endpoint().loop(), this::followPlacement);
             ClusterMetrics.register(runtime.metrics(), clusterView());
+            // A forced recovery accepts lost entries until the node has caught up, so it must not wait for views.
+            if (!bootstrap.acceptDataLoss()) {
+                statusReporter()
+                        .addCaughtUpCondition(
+                                new UpgradeReadiness(rpc.endpoint().loop(), clusterView())::isReady);
+            }
             onJoined.accept(this);
         });
         member.setIdentityListener(this::followPlacement);

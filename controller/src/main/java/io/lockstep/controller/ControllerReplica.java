@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.controller.leader.ControllerLeader;
+import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
 import io.lockstep.controller.state.CheckpointStore;
 import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerSnapshot;
 import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.HistoryRestart;
+import io.lockstep.controller.state.Ledger;
 import io.lockstep.controller.state.SnapshotTransfer;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -44,6 +46,7 @@ final class ControllerReplica implements StateMachine {
 
     private final List<Integer> possibleVoterIds = new ArrayList<>();
     private LogPosition appliedPosition = LogPosition.ZERO;
+    private long lostLeadershipCount;
     private boolean checkpointScheduled;
     private boolean leading;
     private boolean historyRestartPending;
@@ -152,9 +155,30 @@ final class ControllerReplica implements StateMachine {
         } else if (historyRestartPending) {
             log.accept(
                     HistoryRestart.createEntry(state, rpc.endpoint().address().nodeId(), bootstrap.lostNodeIds()));
+        } else if (CatalogUpgrade.isNeeded(state.metadata())) {
+            leadAfterUpgrade(state, log);
         } else {
-            leader = new ControllerLeader(rpc, replication, state, log);
+            leader = new ControllerLeader(rpc, replication, state, null, log);
         }
+    }
+
+    /** No entry is proposed while the upgrade is planned, so {@code committed} stays as it is for this leadership. */
+    private void leadAfterUpgrade(ControllerState committed, Consumer<ControllerEntry> log) {
+        long leadership = lostLeadershipCount;
+        ClusterMetadata metadata = committed.metadata();
+        Ledger ledger = new Ledger(committed.ledger().listAll());
+        rpc.endpoint()
+                .loop()
+                .runBlocking(
+                        () -> new CatalogUpgrade(metadata, ledger),
+                        upgrade -> {
+                            if (leadership == lostLeadershipCount) {
+                                leader = new ControllerLeader(rpc, replication, committed, upgrade, log);
+                            }
+                        },
+                        failure -> {
+                            throw new IllegalStateException("cannot upgrade the stored catalog", failure);
+                        });
     }
 
     @Override
@@ -162,6 +186,7 @@ final class ControllerReplica implements StateMachine {
         if (leader != null) {
             leader.close();
         }
+        lostLeadershipCount++;
         leading = false;
         leader = null;
         creator = null;

@@ -55,6 +55,9 @@ import org.jspecify.annotations.Nullable;
 final class ControllerCluster {
     static final List<Role> ALL_ROLES = List.of(Role.values());
     static final ClusterSettings SETTINGS = new ClusterSettings(12, 3, 1, ClusterSettings.AUTOMATIC, 1, 2, 20);
+    /** Allows 64 dataflows and a catalog of 256 KiB. */
+    private static final long NODE_MEMORY_BYTES = 64 << 20;
+
     private static final ReplicationOptions REPLICATION_OPTIONS = ReplicationOptions.forMemoryBudget(1 << 20);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int HEARTBEATS_PER_SECOND = 5;
@@ -129,8 +132,15 @@ final class ControllerCluster {
     private void startNode(int nodeId, ClusterBootstrap nodeBootstrap, ReplicationOptions options) {
         NodeRuntime runtime = simulation.node(nodeId).start(1);
         String address = "host" + nodeId + ":1";
-        NodeDescriptor descriptor =
-                new NodeDescriptor(nodeId, rolesByNodeId.apply(nodeId), "zone" + nodeId % 3, address, address, address);
+        NodeDescriptor descriptor = new NodeDescriptor(
+                nodeId,
+                rolesByNodeId.apply(nodeId),
+                "zone" + nodeId % 3,
+                address,
+                address,
+                address,
+                1,
+                NODE_MEMORY_BYTES);
         ReplicationHost replication =
                 RaftHost.open(runtime, Service.REPLICATION.addressOn(nodeId), options, (_, _) -> 0);
         ControllerHost.start(runtime, List.of(replication), nodeBootstrap, descriptor, host -> {

@@ -3,10 +3,16 @@ package io.lockstep.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -85,6 +91,41 @@ class LargeCatalogTest {
 
         assertThat(listCopiesOfTable())
                 .zipSatisfy(before, (actual, expected) -> assertThat(actual).isSameAs(expected));
+    }
+
+    @Test
+    void viewsBeyondTheLimitAreRefusedUntilOneIsDropped() {
+        List<View> views = IntStream.range(0, 64)
+                .mapToObj(index -> cluster.createView("v" + index, Plans.scanTable(table)))
+                .toList();
+
+        SqlError error =
+                cluster.awaitError(cluster.startChange(ControllerCluster.defineView("extra", Plans.scanTable(table))));
+        assertThat(error.sqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+        assertThat(error.message()).contains("65 views and indexes", "the limit is 64");
+
+        cluster.awaitValue(
+                cluster.startChange(new CatalogChange.Drop(views.getFirst().id())));
+        cluster.createView("extra", Plans.scanTable(table));
+    }
+
+    @Test
+    void definitionsBeyondTheSizeLimitAreRefusedUntilOneIsDropped() {
+        cluster.awaitValue(cluster.startChange(defineLargeTable("first")));
+
+        SqlError error = cluster.awaitError(cluster.startChange(defineLargeTable("second")));
+        assertThat(error.sqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+        assertThat(error.message()).contains("the limit is 262144");
+
+        cluster.awaitValue(cluster.startChange(new CatalogChange.Drop(
+                cluster.getMetadata().catalog().findTable("first").id())));
+        cluster.awaitValue(cluster.startChange(defineLargeTable("second")));
+    }
+
+    private static CatalogChange defineLargeTable(String name) {
+        TableColumn column = TableColumn.of("id", SqlType.TEXT, true)
+                .withDefault(new Expression.Literal("x".repeat(200_000), SqlType.TEXT), TableColumn.Identity.NONE);
+        return new CatalogChange.CreateTable(Table.of(0, name, List.of(column), List.of(0)), List.of());
     }
 
     private List<Table> listCopiesOfTable() {

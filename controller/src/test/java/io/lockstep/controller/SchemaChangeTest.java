@@ -208,7 +208,7 @@ class SchemaChangeTest {
     private CatalogChange defineCheck(String name) {
         Table current = getCurrentTable();
         List<CheckConstraint> checks = new ArrayList<>(current.checks());
-        checks.add(new CheckConstraint(name, Expressions.TRUE));
+        checks.add(new CheckConstraint(name, Expressions.TRUE, null));
         return new CatalogChange.AlterTable(
                 new Table(
                         current.id(),

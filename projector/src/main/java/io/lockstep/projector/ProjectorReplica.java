@@ -37,7 +37,7 @@ final class ProjectorReplica {
         this.partition = partition;
         this.decision = decision;
         this.services = services;
-        SqlError failure = findRefusal(definition, decision);
+        SqlError failure = decision instanceof ReplicaAdmission.Quarantine(SqlError cause) ? cause : null;
         List<CompiledStage> compiledStages = List.of();
         try {
             compiledStages = failure == null ? DataflowCompiler.compile(definition) : List.of();
@@ -64,10 +64,6 @@ final class ProjectorReplica {
 
     /** Thread-safe. */
     boolean isCaughtUp() {
-        if (definition.needsRebuild()) {
-            Dataflow dataflow = services.cluster().metadata().dataflows().get(definition.id());
-            return dataflow == null || dataflow.state() != Dataflow.State.ACTIVE;
-        }
         return services.cluster().viewBacklog().failures().containsKey(definition.id())
                 || stages.stream()
                         .map(StageReplica::status)
@@ -102,13 +98,6 @@ final class ProjectorReplica {
                 totalRowCount,
                 failure,
                 /* readCost= */ 0);
-    }
-
-    private static @Nullable SqlError findRefusal(DataflowDefinition definition, ReplicaAdmission.Decision decision) {
-        if (decision instanceof ReplicaAdmission.Quarantine(SqlError failure)) {
-            return failure;
-        }
-        return definition.needsRebuild() ? ReplicaFailures.create("an earlier release built its state") : null;
     }
 
     private long toReportedCut(long cut) {

@@ -75,7 +75,6 @@ final class ProjectorFixture {
     private final MutableClusterView cluster;
     private Catalog catalog = Catalog.EMPTY;
     private Cut retainedCut;
-    private int compilerVersion = DataflowDefinition.COMPILER_VERSION;
 
     ProjectorFixture(long seed, long memoryBytes) {
         this(seed, memoryBytes, 1);
@@ -140,8 +139,7 @@ final class ProjectorFixture {
                 isFlat,
                 cluster.latestCut(),
                 projectorPartitions,
-                viewPartitions,
-                compilerVersion);
+                viewPartitions);
         var dataflow = new Dataflow(
                 definition,
                 IntStream.range(0, projectorPartitions)
@@ -190,10 +188,6 @@ final class ProjectorFixture {
     }
 
     /** Makes the views that are created from now on look as if another release had started them. */
-    void setCompilerVersion(int version) {
-        compilerVersion = version;
-    }
-
     private void updateMergedCuts(UnaryOperator<MergedCuts> update) {
         dataflows.replaceAll((_, dataflow) -> dataflow.withMergedCuts(update.apply(dataflow.mergedCuts())));
         cluster.publishMetadata(createMetadata());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import io.lockstep.protocol.Service;
-import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.SeedRunner;
@@ -156,21 +155,6 @@ class ProjectorHostTest {
         ProjectorFixture.PROJECTOR_NODE_IDS.forEach(nodeId -> eraseProjector(fixture, nodeId));
         fixture.simulation.runFor(CHECKPOINT_DURATION);
         assertThat(fixture.getProgress(1)).hasSize(2).allMatch(progress -> progress.failure() != null);
-    }
-
-    @Test
-    void onlyPartitionedDataflowsOfTheFirstReleaseRequestARebuild() {
-        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
-        fixture.setCompilerVersion(0);
-        fixture.createView(JOIN, false, 1, 1);
-        fixture.createView(JOIN, false, 1, 2);
-        fixture.createView(JOIN, false, 2, 1);
-        fixture.simulation.runFor(Duration.ofSeconds(1));
-
-        assertThat(fixture.getProgress(1))
-                .filteredOn(progress -> progress.failure() != null)
-                .extracting(ReplicaProgress::dataflowId)
-                .containsOnly(2L, 3L);
     }
 
     @Test

@@ -9,9 +9,12 @@ import io.lockstep.cli.transfer.Database;
 import io.lockstep.cli.transfer.ParallelLoader;
 import io.lockstep.cli.transfer.RowProgress;
 import io.lockstep.client.UrlOption;
+import io.lockstep.protocol.layout.ViewQueryValidator;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.Table;
 import java.io.ByteArrayInputStream;
@@ -33,6 +36,7 @@ import picocli.CommandLine.Parameters;
 /**
  * {@code lockstep restore}. Foreign keys and views are added after the rows, so files load in any order and each view
  * is built once. The foreign keys need no validation, because a cut contains every row that its rows reference.
+ * Checks are added last too, because a row that an earlier release accepted must not be lost to a corrected function.
  */
 @Command(name = "restore", description = "Load a backup into an empty cluster of any size and shard count.")
 @SuppressWarnings("NullAway.Init") // picocli sets the required fields.
@@ -49,7 +53,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException, ExecutionException {
         Manifest manifest = Manifest.read(directory);
-        Catalog catalog = Codec.of(Catalog.class).decode(manifest.catalog().readVerified(directory));
+        Catalog catalog = CatalogRebinder.rebindCatalog(
+                Codec.of(Catalog.class).decode(manifest.catalog().readVerified(directory)),
+                ViewQueryValidator::validate);
         for (DataFile dataFile : manifest.dataFiles()) {
             dataFile.file().readVerified(directory);
         }
@@ -70,6 +76,8 @@ public final class RestoreCommand implements Callable<Integer> {
             restoreSequences(database, catalog, manifest);
             restoreCatalog(database, catalog);
         }
+        InvalidDefinition.listAll(catalog)
+                .forEach(definition -> System.err.println("Warning: " + definition.message()));
         System.out.println("Restored " + manifest.countRows() + " rows of "
                 + catalog.tables().size() + " tables and built "
                 + catalog.views().size() + " views.");
@@ -86,7 +94,7 @@ public final class RestoreCommand implements Callable<Integer> {
                         table.columns(),
                         table.primaryKeyName(),
                         table.primaryKey(),
-                        table.checks(),
+                        List.of(),
                         List.of(),
                         table.localIndexes()))
                 .toList();
@@ -98,7 +106,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 List.of(),
                 List.copyOf(catalog.sequences()),
                 catalog.users(),
-                List.of()));
+                List.of(),
+                catalog.semanticsVersion()));
     }
 
     private static void restoreCatalog(Database database, Catalog catalog) throws SQLException {

@@ -208,7 +208,9 @@ public final class NodeCommand implements Callable<Integer> {
                 zone,
                 formatAddress(peerPort),
                 formatAddress(sqlPort),
-                formatAddress(httpPort));
+                formatAddress(httpPort),
+                /* shardLaneCount= */ 1,
+                memory.processBytes());
         NodeConfig node = new NodeConfig(
                 descriptor,
                 seeds.keySet().stream().sorted().toList(),

@@ -108,8 +108,10 @@ final class ClusterFeed {
     /** Prepared statements retain {@code current}, so a catalog that arrives whole must share its memory too. */
     private static ClusterMetadata shareCatalog(Catalog current, ClusterMetadata received) {
         Catalog catalog = received.catalog();
-        return received.withCatalog(CatalogDelta.computeDifference(current, catalog, catalog.listChangedIds(current))
-                .applyTo(current));
+        return received.withSchema(
+                CatalogDelta.computeDifference(current, catalog, catalog.listChangedIds(current))
+                        .applyTo(current),
+                received.dataflows());
     }
 
     private void publishMetadata(ClusterMetadata metadata, List<MetadataDelta> deltas) {

@@ -7,6 +7,7 @@ import io.lockstep.controller.feed.FeedPublisher;
 import io.lockstep.controller.feed.RelayTree;
 import io.lockstep.controller.leader.dataflow.BacklogMonitor;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
+import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
 import io.lockstep.controller.leader.dataflow.CutMerger;
 import io.lockstep.controller.leader.dataflow.DataflowHealth;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,10 +62,17 @@ public final class ControllerLeader {
 
     /** Takes over {@code committed}, which includes the whole log. {@code log} proposes an entry. */
     public ControllerLeader(
-            RpcEndpoint rpc, ReplicationHost replication, ControllerState committed, Consumer<ControllerEntry> log) {
+            RpcEndpoint rpc,
+            ReplicationHost replication,
+            ControllerState committed,
+            @Nullable CatalogUpgrade upgrade,
+            Consumer<ControllerEntry> log) {
         this.committed = committed;
         endpoint = rpc.endpoint();
         draft = new Draft(endpoint.loop(), replication, committed, log);
+        if (upgrade != null) {
+            upgrade.applyTo(draft);
+        }
         nodes = new NodeTracker(draft.metadata());
         DataflowHealth health = new DataflowHealth(nodes);
         backlogMonitor = new BacklogMonitor(draft, committed.cuts(), health);

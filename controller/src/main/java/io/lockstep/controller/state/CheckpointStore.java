@@ -3,8 +3,10 @@ package io.lockstep.controller.state;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ControllerMessage.Cuts;
+import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.storage.RecordFiles;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -12,27 +14,61 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores snapshots on disk. Each complete block of cuts is written once, so a long chain costs nothing to keep. */
+/**
+ * Stores snapshots on disk. Each complete block of cuts is written once, and the schema only when it has changed, so a
+ * long chain and a large catalog cost nothing to keep.
+ */
 public final class CheckpointStore {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
     private static final String DIRECTORY = "controller";
     private static final String MANIFEST_NAME = "checkpoint";
     private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
-    /** A snapshot with only the last block of cuts, and the file names of the earlier blocks. */
-    public record Manifest(ControllerSnapshot snapshot, List<String> blockNames) {}
+    /**
+     * A snapshot with only the last block of cuts, and the file names of the earlier blocks.
+     *
+     * @param schemaName the file of the {@link Schema}, or null if it is in {@code snapshot}, as in release 0.3.0
+     */
+    public record Manifest(
+            ControllerSnapshot snapshot,
+            List<String> blockNames,
+            @Nullable String schemaName) {}
+
+    /** The part of the metadata that grows with the catalog. */
+    public record Schema(Catalog catalog, DataflowMap dataflows) {
+        static final Schema EMPTY = new Schema(Catalog.EMPTY, new DataflowMap(Map.of()));
+
+        static Schema extractFrom(ControllerSnapshot snapshot) {
+            return new Schema(snapshot.metadata().catalog(), snapshot.metadata().dataflows());
+        }
+
+        ControllerSnapshot insertInto(ControllerSnapshot snapshot) {
+            return new ControllerSnapshot(
+                    snapshot.position(),
+                    snapshot.metadata().withSchema(catalog, dataflows),
+                    snapshot.records(),
+                    snapshot.cutBlocks());
+        }
+    }
+
+    private record SchemaFile(String name, Schema content) {}
+
+    /** The files that the stored manifest names. */
+    private record StoredFiles(
+            Set<String> blockNames, @Nullable SchemaFile schema) {}
 
     private record Write(ControllerSnapshot snapshot, Runnable onDurable) {}
 
     private final Disk disk;
     private final EventLoop loop;
     private final Deque<Write> writes = new ArrayDeque<>();
-    private Set<String> storedBlockNames = Set.of();
+    private StoredFiles stored = new StoredFiles(Set.of(), null);
 
     public CheckpointStore(Disk disk, EventLoop loop) {
         this.disk = disk;
@@ -54,8 +90,16 @@ public final class CheckpointStore {
             blocks.add(block);
         }
         blocks.addAll(manifest.snapshot().cutBlocks());
-        storedBlockNames = Set.copyOf(manifest.blockNames());
-        return manifest.snapshot().withCutBlocks(blocks);
+        String schemaName = manifest.schemaName();
+        Schema schema = schemaName == null
+                ? Schema.extractFrom(manifest.snapshot())
+                : RecordFiles.read(disk, DIRECTORY, schemaName, Schema.class);
+        if (schema == null) {
+            return null;
+        }
+        stored = new StoredFiles(
+                Set.copyOf(manifest.blockNames()), schemaName == null ? null : new SchemaFile(schemaName, schema));
+        return schema.insertInto(manifest.snapshot().withCutBlocks(blocks));
     }
 
     public boolean isIdle() {
@@ -72,11 +116,11 @@ public final class CheckpointStore {
 
     private void startWrite() {
         Write write = writes.getFirst();
-        Set<String> existingNames = storedBlockNames;
+        StoredFiles existing = stored;
         loop.runBlocking(
-                () -> writeFiles(write.snapshot(), existingNames),
-                blockNames -> {
-                    storedBlockNames = blockNames;
+                () -> writeFiles(write.snapshot(), existing),
+                files -> {
+                    stored = files;
                     writes.removeFirst();
                     if (!writes.isEmpty()) {
                         startWrite();
@@ -89,23 +133,31 @@ public final class CheckpointStore {
                 });
     }
 
-    private Set<String> writeFiles(ControllerSnapshot snapshot, Set<String> existingNames) throws IOException {
+    private StoredFiles writeFiles(ControllerSnapshot snapshot, StoredFiles existing) throws IOException {
         List<Cuts> blocks = snapshot.cutBlocks();
         Set<String> names = new LinkedHashSet<>();
         for (Cuts block : blocks.subList(0, blocks.size() - 1)) {
             String name = "cuts-" + block.first().number();
             names.add(name);
-            if (!existingNames.contains(name)) {
+            if (!existing.blockNames().contains(name)) {
                 RecordFiles.write(disk, DIRECTORY + "/" + name, Cuts.class, block);
             }
         }
-        Manifest manifest = new Manifest(snapshot.withCutBlocks(List.of(blocks.getLast())), List.copyOf(names));
+        SchemaFile schema = existing.schema();
+        if (schema == null || !schema.content().equals(Schema.extractFrom(snapshot))) {
+            schema = new SchemaFile("schema-" + snapshot.metadata().version(), Schema.extractFrom(snapshot));
+            RecordFiles.write(disk, DIRECTORY + "/" + schema.name(), Schema.class, schema.content());
+        }
+        Manifest manifest = new Manifest(
+                Schema.EMPTY.insertInto(snapshot.withCutBlocks(List.of(blocks.getLast()))),
+                List.copyOf(names),
+                schema.name());
         RecordFiles.write(disk, DIRECTORY + "/" + MANIFEST_NAME, Manifest.class, manifest);
         for (String name : disk.list(DIRECTORY)) {
-            if (!name.equals(MANIFEST_NAME) && !names.contains(name)) {
+            if (!name.equals(MANIFEST_NAME) && !name.equals(schema.name()) && !names.contains(name)) {
                 disk.delete(DIRECTORY + "/" + name);
             }
         }
-        return names;
+        return new StoredFiles(names, schema);
     }
 }

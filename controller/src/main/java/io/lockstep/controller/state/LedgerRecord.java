@@ -6,6 +6,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.UndoValidator;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,17 @@ public sealed interface LedgerRecord {
             List<Long> dataflowIds,
             int restartCount)
             implements LedgerRecord {
+        /** Applies the change with its reserved ids, so that its objects keep them however often it is planned. */
+        public Catalog applyTo(Catalog catalog) {
+            if (change == null) {
+                return catalog.withVersion(catalog.version() + 1);
+            }
+            Catalog changed =
+                    catalog.reserveIds(firstObjectId - catalog.nextId()).apply(change);
+            UndoValidator.validate(catalog, change, changed);
+            return changed.reserveIds(Math.max(0, catalog.nextId() - changed.nextId()));
+        }
+
         public Build withDataflows(List<Long> ids, int newRestartCount) {
             return new Build(key, change, firstObjectId, rebuiltIndexIds, ids, newRestartCount);
         }

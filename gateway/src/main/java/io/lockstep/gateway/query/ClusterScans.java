@@ -89,7 +89,10 @@ final class ClusterScans implements ScanProvider {
                     : null;
         }
         if (index == null) {
+            int viewId = ((Plan.ViewScan) query.scan()).viewId();
             throw cutNumber == IndexAccess.CURRENT_CUT
+                            || (metadata.catalog().findView(viewId) != null
+                                    && metadata.dataflows().listActive(viewId).isEmpty())
                     ? new SqlException(
                             SqlState.CANNOT_CONNECT_NOW,
                             "view \"" + query.scan().name() + "\" has no readable generation")

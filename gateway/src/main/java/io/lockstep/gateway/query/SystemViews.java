@@ -24,6 +24,7 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
@@ -67,6 +68,8 @@ public final class SystemViews {
             new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog),
             "lockstep.sequences",
             new Definition(parseColumns("sequence_name text, last_value int8"), SystemViews::listSequences),
+            "lockstep.invalid_definitions",
+            defineLocal("relation_name text, kind text, name text, message text", SystemViews::listInvalidDefinitions),
             "lockstep.settings",
             defineLocal("name text, setting int4", SystemViews::listSettings),
             "pg_catalog.pg_settings",
@@ -96,10 +99,16 @@ public final class SystemViews {
     /** Returns the rows of a view in {@code lockstep}, {@code pg_catalog} or {@code information_schema}. */
     static CompletableFuture<List<Object[]>> fetchRows(Session session, String name) {
         Definition definition = DEFINITIONS.get(name);
-        return definition != null
-                ? definition.rows.apply(session)
-                : CompletableFuture.completedFuture(
-                        requireNonNull(new SystemCatalog(session.transaction().getCatalog()).getRows(name), name));
+        if (definition != null) {
+            return definition.rows.apply(session);
+        }
+        SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
+        CompletableFuture<List<Object[]>> rows = new CompletableFuture<>();
+        session.lane()
+                .loop()
+                .runBlocking(
+                        () -> requireNonNull(catalog.getRows(name), name), rows::complete, rows::completeExceptionally);
+        return rows;
     }
 
     /** Encodes the catalog for import and backup. Only an administrator gets the users and their verifiers. */
@@ -114,7 +123,7 @@ public final class SystemViews {
         }
         List<User> users = session.hasPrivilege(Privilege.ADMIN) ? catalog.users() : List.of();
         byte[] definition =
-                Codec.of(Catalog.class).encode(catalog.withUsers(users).withoutTableLocks());
+                Codec.of(Catalog.class).encode(catalog.withUsers(users).withTableLocks(List.of()));
         return CompletableFuture.completedFuture(
                 List.<Object[]>of(createRow(session.lane().cluster().metadata().clusterId(), definition)));
     }
@@ -170,6 +179,11 @@ public final class SystemViews {
                     descriptor.httpAddress(),
                     node.slow());
         });
+    }
+
+    private static Stream<Object[]> listInvalidDefinitions(ClusterView cluster) {
+        return InvalidDefinition.listAll(cluster.metadata().catalog()).stream()
+                .map(invalid -> createRow(invalid.relationName(), invalid.kind(), invalid.name(), invalid.message()));
     }
 
     private static Stream<Object[]> listSettings(ClusterView cluster) {

@@ -51,9 +51,9 @@ public record ClusterMetadata(
         this(clusterId, version, settings, catalog, nodes, controller, shards, new DataflowMap(dataflows), retainedCut);
     }
 
-    public ClusterMetadata withCatalog(Catalog value) {
+    public ClusterMetadata withSchema(Catalog newCatalog, DataflowMap newDataflows) {
         return new ClusterMetadata(
-                clusterId, version, settings, value, nodes, controller, shards, dataflows, retainedCut);
+                clusterId, version, settings, newCatalog, nodes, controller, shards, newDataflows, retainedCut);
     }
 
     /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */

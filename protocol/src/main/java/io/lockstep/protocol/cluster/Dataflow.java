@@ -1,7 +1,6 @@
 package io.lockstep.protocol.cluster;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * A dataflow with its placement and life cycle. A node runs the replicas that are placed on it for as long as the
@@ -28,11 +27,6 @@ public record Dataflow(
         ACTIVE,
         /** Kept briefly for reads at earlier cuts. */
         RETIRED
-    }
-
-    public Dataflow {
-        // Release 0.1.0 stored no merged cuts.
-        mergedCuts = Objects.requireNonNullElse(mergedCuts, MergedCuts.NONE);
     }
 
     public Dataflow(

@@ -33,6 +33,9 @@ public record DataflowDefinition(
     /** Increases when the same definition compiles to other operators, and so to other state and frames. */
     public static final int COMPILER_VERSION = 3;
 
+    /** An upgrade drops the dataflows of earlier versions, and builds their indexes again. */
+    public static final int MIN_COMPILER_VERSION = 2;
+
     /** Marks a dataflow without view replicas, whose output a gateway streams to one session. */
     public static final int CHANGE_FEED_INDEX_ID = 0;
 
@@ -59,11 +62,6 @@ public record DataflowDefinition(
                 projectorPartitions,
                 viewPartitions,
                 COMPILER_VERSION);
-    }
-
-    /** Returns whether this release cannot continue the dataflow. Unpartitioned ones have never changed. */
-    public boolean needsRebuild() {
-        return compilerVersion < 2 && (viewPartitions > 1 || projectorPartitions > 1);
     }
 
     /** Returns whether release 0.3.0 started the dataflow, which then continues only until it meets a long value. */

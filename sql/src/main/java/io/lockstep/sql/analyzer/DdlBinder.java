@@ -114,7 +114,7 @@ final class DdlBinder {
         return relations.getRelation(name, RelationKind.MATERIALIZED_VIEW).id();
     }
 
-    private View bindView(DdlSyntax.CreateView create, int id) {
+    View bindView(DdlSyntax.CreateView create, int id) {
         BoundQuery query =
                 new QueryBinder(analysis, Scope.EMPTY).bind(create.query()).withColumnNames(create.columnNames());
         if (query.columns().isEmpty()) {

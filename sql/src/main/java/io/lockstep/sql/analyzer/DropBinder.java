@@ -13,8 +13,6 @@ import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Command;
-import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.syntax.DdlSyntax;
 import io.lockstep.sql.syntax.RelationName;
 import java.util.ArrayList;
@@ -23,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,23 +35,6 @@ final class DropBinder {
     DropBinder(Analysis analysis) {
         catalog = analysis.getCatalog();
         relations = analysis.getRelations();
-    }
-
-    /** Returns the views with a scan that {@code isAffected} accepts, and all views that depend on those. */
-    static List<View> findDependentViews(Catalog catalog, Predicate<Plan.Scan> isAffected) {
-        Map<Integer, View> found = new LinkedHashMap<>();
-        int previousCount;
-        do {
-            previousCount = found.size();
-            for (View view : catalog.views()) {
-                if (Plans.getScans(view.plan()).stream()
-                        .anyMatch(scan -> isAffected.test(scan)
-                                || (scan instanceof Plan.ViewScan input && found.containsKey(input.viewId())))) {
-                    found.put(view.id(), view);
-                }
-            }
-        } while (found.size() > previousCount);
-        return List.copyOf(found.values());
     }
 
     Command.Ddl bindDrop(DdlSyntax.Drop drop) {
@@ -91,20 +71,16 @@ final class DropBinder {
     }
 
     private void dropDependents() {
-        for (View view : findDependentViews(
-                catalog,
-                scan -> (scan instanceof Plan.TableScan tableScan
-                                && droppedIds.contains(tableScan.table().id()))
-                        || (scan instanceof Plan.ViewScan viewScan && droppedIds.contains(viewScan.viewId())))) {
+        for (View view : catalog.listDerivedViews(droppedIds)) {
             if (droppedIds.add(view.id())) {
                 notices.add("drop cascades to materialized view " + view.name());
             }
         }
-        for (Table table : catalog.tables()) {
-            if (!droppedIds.contains(table.id())) {
-                dropReferences(table);
-            }
-        }
+        droppedIds.stream()
+                .flatMap(id -> catalog.listDependents(id, Table.class).stream())
+                .filter(table -> !droppedIds.contains(table.id()))
+                .distinct()
+                .forEach(this::dropReferences);
     }
 
     private void dropReferences(Table table) {
@@ -132,9 +108,8 @@ final class DropBinder {
             Table parent = catalog.getTable(tableIds.get(i));
             ModificationBinder.rejectIfReferencedAcrossShards(
                     catalog, parent, "TRUNCATE", "Drop both tables and create them again");
-            for (Table child : catalog.tables()) {
-                if (!tableIds.contains(child.id())
-                        && child.foreignKeys().stream().anyMatch(key -> key.parentTableId() == parent.id())) {
+            for (Table child : catalog.listReferencingTables(parent.id())) {
+                if (!tableIds.contains(child.id())) {
                     if (!truncate.isCascade()) {
                         throw new SqlException(
                                         SqlState.FEATURE_NOT_SUPPORTED,

@@ -76,7 +76,7 @@ final class ModificationBinder {
 
     /** Rows that other shards may reference are never removed, so that a reference is checked only when it is written. */
     static void rejectIfReferencedAcrossShards(Catalog catalog, Table parent, String operation, String alternative) {
-        for (Table child : catalog.tables()) {
+        for (Table child : catalog.listReferencingTables(parent.id())) {
             for (ForeignKey key : child.foreignKeys()) {
                 if (key.parentTableId() == parent.id() && !key.isLocal(child)) {
                     throw SqlException.unsupported(

@@ -58,7 +58,11 @@ final class RelationResolver {
     }
 
     CatalogObject getTableOrView(RelationName name) {
-        return getRelation(name, RelationKind.TABLE, RelationKind.MATERIALIZED_VIEW);
+        CatalogObject relation = getRelation(name, RelationKind.TABLE, RelationKind.MATERIALIZED_VIEW);
+        if (relation instanceof View view) {
+            view.checkValid();
+        }
+        return relation;
     }
 
     /** Returns a scan of the visible columns of a system relation, table or view. */

@@ -1,8 +1,11 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.ExpressionSource;
 import io.lockstep.sql.catalog.RelationKind;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
@@ -13,12 +16,16 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.syntax.SourceTerm;
 import io.lockstep.sql.syntax.TableAction;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +68,7 @@ final class TableBinder {
             case TableAction.SetNotNull set ->
                 deferredConstraints.add(() -> constraints.setNotNull(draft.getColumn(set.column()), set.isNotNull()));
             case TableAction.SetDefault set ->
-                draft.updateColumn(
-                        draft.getColumn(set.column()),
-                        column -> column.withDefault(bindDefault(set.value(), column), TableColumn.Identity.NONE));
+                draft.updateColumn(draft.getColumn(set.column()), column -> setDefault(column, set.value()));
             case TableAction.AddIdentity add -> addIdentity(add);
             case TableAction.AddPrimaryKey add -> deferredConstraints.addFirst(() -> constraints.addPrimaryKey(add));
             case TableAction.AddUnique add -> deferredConstraints.add(() -> constraints.addUnique(add));
@@ -179,20 +184,38 @@ final class TableBinder {
 
     private List<View> findViewsOfColumn(int ordinal) {
         int tableId = draft.toTable().id();
-        return DropBinder.findDependentViews(
-                analysis.getCatalog(),
-                scan -> scan instanceof Plan.TableScan tableScan
-                        && tableScan.table().id() == tableId
-                        && scan.columns().contains(ordinal));
+        List<View> readers = analysis.getCatalog().listDependents(tableId, View.class).stream()
+                .filter(view -> Plans.getScans(view.plan()).stream()
+                        .anyMatch(scan -> scan instanceof Plan.TableScan tableScan
+                                && tableScan.table().id() == tableId
+                                && scan.columns().contains(ordinal)))
+                .toList();
+        return Stream.concat(
+                        readers.stream(),
+                        analysis.getCatalog().listDerivedViews(Lists.transform(readers, View::id)).stream())
+                .distinct()
+                .toList();
     }
 
-    private @Nullable Expression bindDefault(@Nullable Term term, TableColumn column) {
+    private TableColumn setDefault(TableColumn column, @Nullable SourceTerm value) {
         if (column.identity() == TableColumn.Identity.ALWAYS || column.identity() == TableColumn.Identity.BY_DEFAULT) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "column \"" + column.name() + "\" is an identity column");
         }
-        if (term == null) {
-            return null;
+        if (value == null) {
+            return column.withDefault(null, TableColumn.Identity.NONE);
         }
+        TableColumn updated = column.withDefault(bindDefault(value.term(), column), TableColumn.Identity.NONE);
+        Map<Integer, String> relationNames = new TreeMap<>();
+        for (int id : updated.getReferencedRelationIds()) {
+            CatalogObject relation = analysis.getCatalog().findRelation(id);
+            if (relation != null) {
+                relationNames.put(id, relation.name());
+            }
+        }
+        return updated.withDefaultSource(new ExpressionSource(value.sql(), draft.name, Map.of(), relationNames));
+    }
+
+    Expression bindDefault(Term term, TableColumn column) {
         Expression value = new TermBinder(
                         analysis,
                         Scope.EMPTY.withFields(WriteTarget.createFields(draft.toTable(), draft.name, 0)),

@@ -2,11 +2,13 @@ package io.lockstep.sql.analyzer;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.CheckConstraint;
+import io.lockstep.sql.catalog.ExpressionSource;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
@@ -21,8 +23,10 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.syntax.TableAction;
+import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Adds constraints and local indexes to a {@link TableDraft}, and removes them. */
@@ -92,16 +96,25 @@ final class TableConstraints {
         }
     }
 
-    void addCheck(TableAction.AddCheck add) {
-        Scope scope = Scope.EMPTY.withFields(WriteTarget.createFields(draft.toTable(), draft.name, 0));
-        Expression condition = new TermBinder(analysis, scope, "check constraints").bindCondition(add.condition());
+    static Expression bindCheck(Analysis analysis, Table table, Term term) {
+        Scope scope = Scope.EMPTY.withFields(WriteTarget.createFields(table, table.name(), 0));
+        Expression condition = new TermBinder(analysis, scope, "check constraints").bindCondition(term);
         if (Expressions.containsSubquery(condition) || !Expressions.isDeterministic(condition)) {
             throw SqlException.unsupported("a subquery or a function that is not immutable in a check constraint");
         }
+        return condition;
+    }
+
+    void addCheck(TableAction.AddCheck add) {
+        Expression condition =
+                bindCheck(analysis, draft.toTable(), add.condition().term());
         List<Integer> columns =
                 Expressions.getReferencedColumns(condition).stream().boxed().toList();
         String name = chooseName(add.name(), columns.size() == 1 ? columns : List.of(), "check");
-        draft.checks.add(new CheckConstraint(name, condition));
+        Map<Integer, String> columnNames =
+                Maps.toMap(columns, ordinal -> draft.columns.get(ordinal).name());
+        draft.checks.add(new CheckConstraint(
+                name, condition, new ExpressionSource(add.condition().sql(), draft.name, columnNames, Map.of())));
         draft.addRowCheck(
                 rows -> new Plan.Filter(rows, new Expression.Not(condition)),
                 new SqlError(

@@ -28,8 +28,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     /** PostgreSQL's first OID for user objects; clients take lower ones for built-in objects. */
     public static final int FIRST_ID = 16384;
 
-    public static final Catalog EMPTY =
-            new Catalog(new Contents(0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
+    public static final Catalog EMPTY = new Catalog(new Contents(
+            0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), SqlSemantics.VERSION));
 
     /** The stored form of a catalog. */
     public record Contents(
@@ -40,7 +40,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             List<Index> indexes,
             List<Sequence> sequences,
             List<User> users,
-            List<TableLock> tableLocks) {
+            List<TableLock> tableLocks,
+            int semanticsVersion) {
         List<CatalogObject> listDefinitions() {
             return ImmutableList.copyOf(Iterables.concat(tables, views, indexes, sequences));
         }
@@ -58,6 +59,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     private final Lineage lineage;
     private final List<User> users;
     private final List<TableLock> tableLocks;
+    private final int semanticsVersion;
 
     public Catalog(Contents contents) {
         this(
@@ -66,7 +68,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 addAll(Relations.EMPTY, contents.listDefinitions()),
                 new Lineage(new Object(), null, Set.of()),
                 contents.users(),
-                contents.tableLocks());
+                contents.tableLocks(),
+                contents.semanticsVersion());
     }
 
     private Catalog(
@@ -75,13 +78,15 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             Relations relations,
             Lineage lineage,
             List<User> users,
-            List<TableLock> tableLocks) {
+            List<TableLock> tableLocks,
+            int semanticsVersion) {
         this.version = version;
         this.nextId = nextId;
         this.relations = relations;
         this.lineage = lineage;
         this.users = users;
         this.tableLocks = tableLocks;
+        this.semanticsVersion = semanticsVersion;
     }
 
     @Override
@@ -94,7 +99,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 List.copyOf(indexes()),
                 List.copyOf(sequences()),
                 users,
-                tableLocks);
+                tableLocks,
+                semanticsVersion);
     }
 
     public long version() {
@@ -131,6 +137,11 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
         return tableLocks;
     }
 
+    /** Returns the {@link SqlSemantics#VERSION} under which the definitions were bound. */
+    public int semanticsVersion() {
+        return semanticsVersion;
+    }
+
     /** Returns the next version, or throws {@link SqlException} if {@code change} is invalid in this one. */
     public Catalog apply(CatalogChange change) {
         CatalogEditor editor = new CatalogEditor(this);
@@ -141,25 +152,35 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(newVersion, nextId, relations, lineage, users, tableLocks);
+        return new Catalog(newVersion, nextId, relations, lineage, users, tableLocks, semanticsVersion);
     }
 
     /** Returns this version with the ids from {@code nextId} to {@code nextId + count - 1} marked as used. */
     public Catalog reserveIds(int count) {
-        return new Catalog(version, nextId + count, relations, lineage, users, tableLocks);
+        return new Catalog(version, nextId + count, relations, lineage, users, tableLocks, semanticsVersion);
     }
 
-    public Catalog withoutTableLocks() {
-        return new Catalog(version, nextId, relations, lineage, users, List.of());
+    public Catalog withSemanticsVersion(int newSemanticsVersion) {
+        return new Catalog(version, nextId, relations, lineage, users, tableLocks, newSemanticsVersion);
+    }
+
+    /** Replaces definitions without validating them. If the name of one is taken, it hides the other relation. */
+    public Catalog withDefinitions(Collection<CatalogObject> definitions) {
+        return update(version, nextId, definitions, List.of(), users, tableLocks);
+    }
+
+    public Catalog withTableLocks(List<TableLock> newLocks) {
+        return new Catalog(version, nextId, relations, lineage, users, newLocks, semanticsVersion);
     }
 
     public Catalog withUsers(List<User> newUsers) {
-        return new Catalog(version, nextId, relations, lineage, newUsers, tableLocks);
+        return new Catalog(version, nextId, relations, lineage, newUsers, tableLocks, semanticsVersion);
     }
 
     /** Returns this version with only the definitions {@code ids}, whose references may then be unresolved. */
     public Catalog retainRelations(Collection<Integer> ids) {
-        return EMPTY.update(version, nextId, listDefinitions(ids), List.of(), users, tableLocks);
+        return EMPTY.update(version, nextId, listDefinitions(ids), List.of(), users, tableLocks)
+                .withSemanticsVersion(semanticsVersion);
     }
 
     /** Returns the version in which {@code changed} are created or replaced, and {@code removedIds} dropped. */
@@ -182,7 +203,8 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 addAll(remaining, changed),
                 changedIds.isEmpty() ? lineage : new Lineage(new Object(), lineage.token(), changedIds),
                 newUsers.equals(users) ? users : newUsers,
-                newTableLocks);
+                newTableLocks,
+                semanticsVersion);
     }
 
     /**

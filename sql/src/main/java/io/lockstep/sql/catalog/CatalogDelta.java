@@ -25,11 +25,12 @@ public record CatalogDelta(Catalog.Contents changed, List<Integer> removedIds, b
 
     public Catalog applyTo(Catalog base) {
         return base.update(
-                changed.version(),
-                changed.nextId(),
-                changed.listDefinitions(),
-                removedIds,
-                keepsUsers ? base.users() : changed.users(),
-                changed.tableLocks());
+                        changed.version(),
+                        changed.nextId(),
+                        changed.listDefinitions(),
+                        removedIds,
+                        keepsUsers ? base.users() : changed.users(),
+                        changed.tableLocks())
+                .withSemanticsVersion(changed.semanticsVersion());
     }
 }

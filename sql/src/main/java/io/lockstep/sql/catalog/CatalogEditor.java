@@ -112,6 +112,13 @@ final class CatalogEditor {
     }
 
     private void restore(Catalog saved) {
+        if (saved.semanticsVersion() != base.semanticsVersion()) {
+            throw new SqlException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the restored catalog has version %d of the SQL semantics, but the cluster has version %d"
+                                    .formatted(saved.semanticsVersion(), base.semanticsVersion()))
+                    .withHint("Run lockstep restore of the same release as the cluster.");
+        }
         nextId = Math.max(nextId, saved.nextId());
         List<User> allUsers =
                 Stream.concat(users.stream(), saved.users().stream()).toList();

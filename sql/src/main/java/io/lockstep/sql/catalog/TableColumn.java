@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A table column. Its ordinal never changes: a dropped column keeps its slot, and new rows store null there.
  *
  * @param missingValue the value in rows that were stored before the column was added, and are therefore shorter
+ * @param defaultSource null without {@code defaultValue}, and for the defaults of releases up to 0.3.0
  */
 public record TableColumn(
         String name,
@@ -20,7 +21,8 @@ public record TableColumn(
         @Nullable Expression defaultValue,
         Identity identity,
         @Nullable Object missingValue,
-        boolean isDropped) {
+        boolean isDropped,
+        @Nullable ExpressionSource defaultSource) {
     /** Whether and how the column takes its default from a {@link Sequence} that it owns. */
     public enum Identity {
         NONE,
@@ -30,7 +32,7 @@ public record TableColumn(
     }
 
     public static TableColumn of(String name, SqlType type, boolean isNotNull) {
-        return new TableColumn(name, type, isNotNull, null, Identity.NONE, null, false);
+        return new TableColumn(name, type, isNotNull, null, Identity.NONE, null, false, null);
     }
 
     /** Returns the ids of the relations that the default names, such as the sequence of a {@code nextval} call. */
@@ -48,26 +50,41 @@ public record TableColumn(
     }
 
     public TableColumn withName(String newName) {
-        return new TableColumn(newName, type, isNotNull, defaultValue, identity, missingValue, isDropped);
+        return new TableColumn(
+                newName, type, isNotNull, defaultValue, identity, missingValue, isDropped, defaultSource);
     }
 
     public TableColumn withType(SqlType newType) {
-        return new TableColumn(name, newType, isNotNull, defaultValue, identity, missingValue, isDropped);
+        return new TableColumn(
+                name, newType, isNotNull, defaultValue, identity, missingValue, isDropped, defaultSource);
     }
 
     public TableColumn withNotNull(boolean newIsNotNull) {
-        return new TableColumn(name, type, newIsNotNull, defaultValue, identity, missingValue, isDropped);
+        return new TableColumn(
+                name, type, newIsNotNull, defaultValue, identity, missingValue, isDropped, defaultSource);
     }
 
     public TableColumn withDefault(@Nullable Expression newDefault, Identity newIdentity) {
-        return new TableColumn(name, type, isNotNull, newDefault, newIdentity, missingValue, isDropped);
+        return new TableColumn(
+                name,
+                type,
+                isNotNull,
+                newDefault,
+                newIdentity,
+                missingValue,
+                isDropped,
+                newDefault == null ? null : defaultSource);
+    }
+
+    public TableColumn withDefaultSource(ExpressionSource newSource) {
+        return new TableColumn(name, type, isNotNull, defaultValue, identity, missingValue, isDropped, newSource);
     }
 
     public TableColumn withMissingValue(@Nullable Object newValue) {
-        return new TableColumn(name, type, isNotNull, defaultValue, identity, newValue, isDropped);
+        return new TableColumn(name, type, isNotNull, defaultValue, identity, newValue, isDropped, defaultSource);
     }
 
     public TableColumn markDropped() {
-        return new TableColumn(name, type, false, null, Identity.NONE, null, true);
+        return new TableColumn(name, type, false, null, Identity.NONE, null, true, null);
     }
 }

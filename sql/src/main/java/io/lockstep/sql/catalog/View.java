@@ -1,19 +1,43 @@
 package io.lockstep.sql.catalog;
 
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A materialized view. {@code plan} scans tables and other views; {@link Plans#inlineViews} makes it self-contained.
  *
  * @param sql the text of the defining query
  * @param isFlat whether {@code WITH (join_strategy = 'flat')} forbids lookup joins
+ * @param bindingError null unless the view is an {@link InvalidDefinition}; then {@code plan} only names its inputs
  */
-public record View(int id, String name, List<ResultColumn> columns, Plan plan, String sql, boolean isFlat)
+public record View(
+        int id,
+        String name,
+        List<ResultColumn> columns,
+        Plan plan,
+        String sql,
+        boolean isFlat,
+        @Nullable String bindingError)
         implements CatalogObject {
+    public View(int id, String name, List<ResultColumn> columns, Plan plan, String sql, boolean isFlat) {
+        this(id, name, columns, plan, sql, isFlat, null);
+    }
+
+    /** Throws if the view is an {@link InvalidDefinition}. */
+    public void checkValid() {
+        if (bindingError != null) {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, bindingError)
+                    .withHint(
+                            "Correct it with CREATE OR REPLACE MATERIALIZED VIEW, or drop it. pg_matviews has its query.");
+        }
+    }
+
     /** Returns the ids of the tables and views that {@code plan} scans. */
     public List<Integer> listInputIds() {
         return Plans.getScans(plan).stream()
@@ -27,6 +51,6 @@ public record View(int id, String name, List<ResultColumn> columns, Plan plan, S
     }
 
     View withIdentity(int newId, String newName) {
-        return new View(newId, newName, columns, plan, sql, isFlat);
+        return new View(newId, newName, columns, plan, sql, isFlat, bindingError);
     }
 }

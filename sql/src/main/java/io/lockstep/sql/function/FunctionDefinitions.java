@@ -18,22 +18,7 @@ final class FunctionDefinitions {
     private static final ImmutableMap<String, TypeKind> KINDS =
             Maps.uniqueIndex(List.of(TypeKind.values()), TypeKind::catalogName);
 
-    private final ImmutableList.Builder<ScalarFunction> functions;
-    private final int revision;
-
-    FunctionDefinitions() {
-        this(ImmutableList.builder(), 1);
-    }
-
-    private FunctionDefinitions(ImmutableList.Builder<ScalarFunction> functions, int revision) {
-        this.functions = functions;
-        this.revision = revision;
-    }
-
-    /** Returns a view of this collection that adds overloads of {@code newRevision}. */
-    FunctionDefinitions withRevision(int newRevision) {
-        return new FunctionDefinitions(functions, newRevision);
-    }
+    private final ImmutableList.Builder<ScalarFunction> functions = ImmutableList.builder();
 
     <A> void addUnary(String declaration, ScalarFunction.Unary<A> body) {
         add(declaration, Volatility.IMMUTABLE, true, body);
@@ -73,7 +58,7 @@ final class FunctionDefinitions {
                 .toList();
         SqlType resultType = parseType(declaration.substring(close + 3));
         for (String name : LIST_SPLITTER.split(declaration.substring(0, open))) {
-            functions.add(new ScalarFunction(name, revision, parameterTypes, resultType, volatility, isStrict, body));
+            functions.add(new ScalarFunction(name, parameterTypes, resultType, volatility, isStrict, body));
         }
     }
 

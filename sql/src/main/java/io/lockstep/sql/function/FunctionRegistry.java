@@ -7,22 +7,18 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.BinaryOperator;
 
 /** The built-in scalar functions and operators. An operator's name is its symbol. */
 public final class FunctionRegistry {
     private static final ImmutableList<ScalarFunction> FUNCTIONS = createFunctions();
     private static final ImmutableListMultimap<String, ScalarFunction> BY_NAME =
-            Multimaps.index(listLatestRevisions(), ScalarFunction::name);
+            Multimaps.index(FUNCTIONS, ScalarFunction::name);
     private static final ImmutableMap<String, ScalarFunction> BY_SIGNATURE =
             Maps.uniqueIndex(FUNCTIONS, ScalarFunction::getSignature);
 
     private FunctionRegistry() {}
 
-    /** Returns the latest revision of each overload. */
     public static List<ScalarFunction> getOverloads(String name) {
         return BY_NAME.get(name);
     }
@@ -37,15 +33,6 @@ public final class FunctionRegistry {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + signature + " does not exist");
         }
         return function;
-    }
-
-    private static Collection<ScalarFunction> listLatestRevisions() {
-        return FUNCTIONS.stream()
-                .collect(ImmutableMap.toImmutableMap(
-                        function -> List.of(function.name(), function.parameterTypes()),
-                        function -> function,
-                        BinaryOperator.maxBy(Comparator.comparingInt(ScalarFunction::revision))))
-                .values();
     }
 
     private static ImmutableList<ScalarFunction> createFunctions() {

@@ -14,29 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. */
 final class RegexFunctions {
-    private final boolean isFirstRevision;
+    private RegexFunctions() {}
 
-    private RegexFunctions(boolean isFirstRevision) {
-        this.isFirstRevision = isFirstRevision;
-    }
-
-    /** The constraints and views of 0.1.0 and 0.2.0 keep the first revision, which accepts patterns that the second refuses. */
     static void define(FunctionDefinitions functions) {
-        new RegexFunctions(true).defineRevision(functions);
-        new RegexFunctions(false).defineRevision(functions.withRevision(2));
-    }
-
-    private void defineRevision(FunctionDefinitions functions) {
         PatternFunctions.defineMatchOperator(
                 functions,
                 "~",
-                (text, regex) ->
-                        RegularExpression.compile(regex, false, isFirstRevision).occursIn(text));
+                (text, regex) -> RegularExpression.compile(regex, false).occursIn(text));
         PatternFunctions.defineMatchOperator(
                 functions,
                 "~*",
-                (text, regex) ->
-                        RegularExpression.compile(regex, true, isFirstRevision).occursIn(text));
+                (text, regex) -> RegularExpression.compile(regex, true).occursIn(text));
         functions.addBinary("substring(text, text): text", (String text, String regex) -> {
             List<String> groups = findGroups(text, regex, "");
             return groups == null ? null : groups.getFirst();
@@ -56,18 +44,18 @@ final class RegexFunctions {
                 "regexp_replace(text, text, text, text): text",
                 values ->
                         replaceMatches((String) values[0], (String) values[1], (String) values[2], (String) values[3]));
-        functions.addBinary("regexp_split_to_array regexp_split_to_table(text, text): text[]", this::splitAtMatches);
+        functions.addBinary(
+                "regexp_split_to_array regexp_split_to_table(text, text): text[]", RegexFunctions::splitAtMatches);
     }
 
-    private Matcher createMatcher(String text, String regex, String flags) {
+    private static Matcher createMatcher(String text, String regex, String flags) {
         if (!CharMatcher.anyOf("ic").matchesAllOf(flags)) {
             throw SqlException.unsupported("regular expression option \"" + flags + "\"");
         }
-        return RegularExpression.compile(regex, flags.endsWith("i"), isFirstRevision)
-                .createMatcher(text);
+        return RegularExpression.compile(regex, flags.endsWith("i")).createMatcher(text);
     }
 
-    private @Nullable List<String> findGroups(String text, String regex, String flags) {
+    private static @Nullable List<String> findGroups(String text, String regex, String flags) {
         Matcher matcher = createMatcher(text, regex, flags);
         return matcher.find()
                 ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
@@ -78,7 +66,7 @@ final class RegexFunctions {
                 : null;
     }
 
-    private String replaceMatches(String text, String regex, String replacement, String flags) {
+    private static String replaceMatches(String text, String regex, String replacement, String flags) {
         Matcher matcher = createMatcher(text, regex, flags.replace("g", ""));
         TextBuilder output = new TextBuilder();
         int copiedIndex = 0;
@@ -105,7 +93,7 @@ final class RegexFunctions {
         }
     }
 
-    private List<String> splitAtMatches(String text, String regex) {
+    private static List<String> splitAtMatches(String text, String regex) {
         List<String> parts = new ArrayList<>();
         int partStart = 0;
         for (Matcher matcher = createMatcher(text, regex, ""); matcher.find(); ) {

@@ -42,11 +42,6 @@ final class RegexTranslation {
         }
     }
 
-    /** Translates only the escapes that the first revision of the functions does. */
-    static String translateBoundaryEscapes(String regex) {
-        return mapAtoms(regex, atom -> atom.matches("\\\\[bByYZ]") ? translateEscape(atom, false) : atom);
-    }
-
     private static String mapAtoms(String text, UnaryOperator<String> mapper) {
         return ATOM.matcher(text).replaceAll(atom -> Matcher.quoteReplacement(mapper.apply(atom.group())));
     }

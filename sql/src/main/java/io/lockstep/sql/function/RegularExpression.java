@@ -10,7 +10,6 @@ import com.google.re2j.PatternSyntaxException;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import java.util.stream.Stream;
 
 /** A regular expression in PostgreSQL's syntax, compiled by RE2, whose matching takes linear time. */
 final class RegularExpression {
@@ -25,7 +24,7 @@ final class RegularExpression {
             .executor(Runnable::run)
             .build();
 
-    private record Source(String text, boolean ignoresCase, boolean isFirstRevision) {}
+    private record Source(String text, boolean ignoresCase) {}
 
     /** Upper bounds of the compiled program. */
     private record ProgramSize(long instructionCount, long groupCount) {
@@ -41,16 +40,9 @@ final class RegularExpression {
 
     private RegularExpression(Source source) {
         size = checkSize(source.text());
-        if (source.isFirstRevision()) {
-            hasMixedGreediness = false;
-            boolean isReluctant = Stream.of("*?", "+?", "??", "}?").anyMatch(source.text()::contains);
-            pattern = compilePattern(
-                    RegexTranslation.translateBoundaryEscapes(source.text()), isReluctant, source.ignoresCase());
-        } else {
-            RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase());
-            hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
-            pattern = compilePattern(translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase());
-        }
+        RegexTranslation translation = new RegexTranslation(source.text(), source.ignoresCase());
+        hasMixedGreediness = translation.hasGreedyPart() && translation.hasReluctantPart();
+        pattern = compilePattern(translation.getOutput(), translation.hasReluctantPart(), source.ignoresCase());
     }
 
     static Pattern compilePattern(String re2Text, boolean isReluctant, boolean ignoresCase) {
@@ -64,8 +56,8 @@ final class RegularExpression {
         }
     }
 
-    static RegularExpression compile(String text, boolean ignoresCase, boolean isFirstRevision) {
-        Source source = new Source(text, ignoresCase, isFirstRevision);
+    static RegularExpression compile(String text, boolean ignoresCase) {
+        Source source = new Source(text, ignoresCase);
         RegularExpression expression = CACHE.getIfPresent(source);
         // The charge assumes that most calls hit the cache, whose content varies between the runs of a simulation.
         long programBytes = (expression == null ? checkSize(text) : expression.size).estimateBytes();

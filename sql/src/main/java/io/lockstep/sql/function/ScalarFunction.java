@@ -9,11 +9,10 @@ import org.jspecify.annotations.Nullable;
  * One overload of a function or operator.
  *
  * @param isStrict whether a null argument gives null without a call of {@code body}
- * @param revision counts from 1. New statements get the highest, and stored expressions keep theirs.
  */
 public record ScalarFunction(
         String name,
-        int revision,
+
         List<SqlType> parameterTypes,
         SqlType resultType,
         Volatility volatility,
@@ -23,7 +22,7 @@ public record ScalarFunction(
     public String getSignature() {
         return parameterTypes.stream()
                 .map(type -> type.kind().catalogName() + (type.isArray() ? "[]" : ""))
-                .collect(Collectors.joining(",", name + "(", revision == 1 ? ")" : ")#" + revision));
+                .collect(Collectors.joining(",", name + "(", ")"));
     }
 
     /** An implementation. The fixed-arity forms avoid an argument array. */

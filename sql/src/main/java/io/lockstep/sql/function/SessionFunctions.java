@@ -1,6 +1,8 @@
 package io.lockstep.sql.function;
 
 import com.google.common.base.Splitter;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.TypeKind;
 
 /**
@@ -68,6 +70,10 @@ final class SessionFunctions {
                 defineAliases(functions, "lockstep.shard_of(" + kind.catalogName() + "): int4", Volatility.SESSION);
             }
         }
+        // Volatile, so that it fails only when a row uses the definition.
+        functions.addStrict("lockstep.raise_invalid_definition(text): text", Volatility.VOLATILE, (arguments, _) -> {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, (String) arguments[0]);
+        });
         functions.addNonStrict("format_type(oid, int4): text", Volatility.SESSION, createDelegate("format_type"));
         functions.addNonStrict(
                 "set_config(text, text, bool): text", Volatility.SESSION_VOLATILE, createDelegate("set_config"));

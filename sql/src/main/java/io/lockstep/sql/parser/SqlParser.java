@@ -2,8 +2,10 @@ package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.Identifiers;
+import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.Statement;
+import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
 
@@ -18,6 +20,16 @@ public final class SqlParser {
 
     public static Statement parse(String sql) {
         return new TokenizedStatement(sql).createCursor().readAll(SqlParser::parseStatement);
+    }
+
+    /** Parses the stored text of a view. */
+    public static QuerySyntax parseQuery(String text) {
+        return new TokenizedStatement(text).createCursor().readAll(QueryConverter::parseQuery);
+    }
+
+    /** Parses the stored text of a check or a default. */
+    public static Term parseTerm(String text) {
+        return new TokenizedStatement(text).createCursor().readAll(TermParser::parse);
     }
 
     /** Parses the text of a {@code regclass} value. */

@@ -9,6 +9,7 @@ import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.syntax.RelationName;
 import io.lockstep.sql.syntax.SequenceOptions;
+import io.lockstep.sql.syntax.SourceTerm;
 import io.lockstep.sql.syntax.TableAction;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
@@ -95,7 +96,7 @@ final class TableActionParser {
                 return new TableAction.SetNotNull(column, isSet);
             }
             if (tokens.accept("default")) {
-                return new TableAction.SetDefault(column, isSet ? TermParser.parse(tokens) : null);
+                return new TableAction.SetDefault(column, isSet ? parseSourceTerm(tokens) : null);
             }
         }
         throw tokens.createUnsupportedWordError("ALTER COLUMN ...");
@@ -140,7 +141,7 @@ final class TableActionParser {
             return new TableAction.SetNotNull(column, isNotNull);
         }
         if (tokens.accept("default")) {
-            return new TableAction.SetDefault(column, TermParser.parse(tokens));
+            return new TableAction.SetDefault(column, parseSourceTerm(tokens));
         }
         return tokens.accept("generated") ? parseIdentity(column) : parseConstraint(name, column);
     }
@@ -167,7 +168,7 @@ final class TableActionParser {
     private TableAction parseConstraint(@Nullable String name, @Nullable String column) {
         TableAction constraint;
         if (tokens.accept("check")) {
-            constraint = new TableAction.AddCheck(name, tokens.readParenthesized(TermParser::parse));
+            constraint = new TableAction.AddCheck(name, tokens.readParenthesized(TableActionParser::parseSourceTerm));
         } else if (tokens.accept("primary", "key")) {
             constraint = new TableAction.AddPrimaryKey(name, parseKeyColumns(column));
         } else if (tokens.accept("unique")) {
@@ -207,5 +208,9 @@ final class TableActionParser {
             }
         }
         return new TableAction.AddForeignKey(name, columns, parent, parentColumns, onDelete);
+    }
+
+    private static SourceTerm parseSourceTerm(TokenCursor tokens) {
+        return tokens.readWithText(TermParser::parse, SourceTerm::new);
     }
 }

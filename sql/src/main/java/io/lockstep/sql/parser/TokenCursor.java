@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Reads a range of a statement's tokens from left to right. */
@@ -172,6 +173,13 @@ final class TokenCursor {
 
     String getRemainingText() {
         return statement.getText(index, end);
+    }
+
+    /** Combines the result of {@code parser} with the text that it has consumed. */
+    <T, R> R readWithText(Function<TokenCursor, T> parser, BiFunction<T, String, R> combiner) {
+        int startIndex = index;
+        T result = parser.apply(this);
+        return combiner.apply(result, statement.getText(startIndex, index));
     }
 
     NestingLimit getNesting() {

@@ -19,7 +19,7 @@ public sealed interface TableAction {
 
     record SetNotNull(String column, boolean isNotNull) implements TableAction {}
 
-    record SetDefault(String column, @Nullable Term value) implements TableAction {}
+    record SetDefault(String column, @Nullable SourceTerm value) implements TableAction {}
 
     record AddIdentity(String column, TableColumn.Identity identity, SequenceOptions options) implements TableAction {}
 
@@ -27,7 +27,7 @@ public sealed interface TableAction {
 
     record AddUnique(@Nullable String name, List<String> columns) implements TableAction {}
 
-    record AddCheck(@Nullable String name, Term condition) implements TableAction {}
+    record AddCheck(@Nullable String name, SourceTerm condition) implements TableAction {}
 
     /** Empty {@code parentColumns} mean the parent's primary key. */
     record AddForeignKey(

@@ -1,6 +1,7 @@
 package io.lockstep.testing.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.lockstep.testing.process.Commands;
@@ -21,13 +22,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Opens what each release stored, and compares it with PostgreSQL's result for the script that wrote it. */
 class ReleasedDataIT {
     private static final Path RELEASES = Commands.PROJECT_ROOT.resolve("testing/src/test/resources/releases");
+    private static final String RELEASE_WITH_DEFINITIONS = "0.3.0-from-0.2.0";
     private static final List<String> RELATIONS = List.of("authors", "books", "author_totals", "catalogue", "dearest");
 
     @TempDir
     Path directory;
 
     static List<String> listReleases() {
-        return List.of("0.1.0", "0.2.0", "0.3.0");
+        return List.of("0.3.0-from-0.1.0", RELEASE_WITH_DEFINITIONS, "0.3.0");
     }
 
     @ParameterizedTest
@@ -41,7 +43,7 @@ class ReleasedDataIT {
             extractRelease(release, cluster.directory());
             List<Path> blockFiles = listViewBlockFiles(cluster.directory());
             cluster.startStoppedNodes();
-            assertContents(cluster);
+            assertContents(cluster, release);
             // A replica that cannot read its checkpoint deletes these files, and recomputes the same rows.
             blockFiles.forEach(file -> assertThat(file).exists());
         }
@@ -58,7 +60,7 @@ class ReleasedDataIT {
                             cluster.getUrl(0),
                             directory.resolve("backup").toString())
                     .requireSuccess();
-            assertContents(cluster);
+            assertContents(cluster, release);
         }
     }
 
@@ -74,7 +76,41 @@ class ReleasedDataIT {
         }
     }
 
-    private static void assertContents(TestCluster cluster) throws Exception {
+    /** Checks the relations of definitions.sql, whose stored expressions had other results in 0.3.0. */
+    private static void assertDefinitionsAreRebound(TestCluster cluster) throws Exception {
+        try (Connection connection = cluster.connect(0);
+                Statement statement = connection.createStatement()) {
+            assertThat(Relations.copySortedRows(connection, "symbol_labels"))
+                    .hasSize(20)
+                    .contains("1\taa   |");
+            assertThat(Relations.copySortedRows(connection, "label_lengths")).containsExactly("6\t20");
+            assertThat(Relations.copySortedRows(connection, "matches"))
+                    .hasSize(12)
+                    .allMatch(row -> row.endsWith("\tnote\tf"));
+
+            assertThat(Relations.copySortedRows(connection, "lockstep.invalid_definitions"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("symbols\tcheck\tstarts_with_letter\t");
+            String insert = "INSERT INTO symbols (id, symbol) VALUES (21, '%s')";
+            assertThatThrownBy(() -> statement.execute(insert.formatted("b")))
+                    .hasMessageContainingAll(
+                            "starts_with_letter", "is invalid since an upgrade", "invalid regular expression");
+            statement.execute("DELETE FROM symbols WHERE id = 1");
+            statement.execute("ALTER TABLE symbols DROP CONSTRAINT starts_with_letter");
+            assertThatThrownBy(() -> statement.execute(insert.formatted("B"))).hasMessageContaining("codes_code_check");
+            statement.execute(insert.formatted("b"));
+            assertThat(Relations.copySortedRows(connection, "symbols"))
+                    .hasSize(20)
+                    .allMatch(row -> row.endsWith("\ta-c"));
+            assertThat(Relations.copySortedRows(connection, "label_lengths")).containsExactly("6\t20");
+        }
+    }
+
+    private static void assertContents(TestCluster cluster, String release) throws Exception {
+        if (release.equals(RELEASE_WITH_DEFINITIONS)) {
+            assertDefinitionsAreRebound(cluster);
+        }
         try (TestPostgres postgres = TestPostgres.start();
                 Connection reference = postgres.connect();
                 Statement expected = reference.createStatement();

@@ -21,6 +21,7 @@ import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoValidator;
+import io.lockstep.sql.catalog.View;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,6 +52,7 @@ public final class BuildCoordinator {
     private final MetadataEditor metadata;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
+    private final CatalogLimits limits;
     private final BuildAdmission admission;
     private final ConditionTimer readableTimer;
 
@@ -59,6 +61,7 @@ public final class BuildCoordinator {
         this.metadata = draft.metadata();
         this.placer = placer;
         this.health = health;
+        this.limits = new CatalogLimits(metadata);
         this.admission = new BuildAdmission(draft, health);
         this.readableTimer = new ConditionTimer(draft);
     }
@@ -72,15 +75,22 @@ public final class BuildCoordinator {
         if (change instanceof CatalogChange.RevertProvisional(UUID ownerId)) {
             cancelProvisionalBuilds(ownerId);
         }
-        int idCount = applyChange(catalog, change).nextId() - catalog.nextId();
-        metadata.setCatalog(catalog.reserveIds(idCount));
-        advanceBuild(new Build(requestId, change, catalog.nextId(), listReplacedIndexIds(change), List.of(), 0));
+        Build build = new Build(requestId, change, catalog.nextId(), listReplacedIndexIds(change), List.of(), 0);
+        Catalog next = computeNextCatalog(build);
+        if (!(change instanceof CatalogChange.RevertProvisional)) {
+            limits.checkChange(next);
+        }
+        metadata.setCatalog(catalog.reserveIds(next.nextId() - catalog.nextId()));
+        advanceBuild(build);
     }
 
     public void startRelationRebuild(UUID requestId, int relationId) {
         checkBuildLimit();
         if (metadata.catalog().findRelation(relationId) == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation with OID " + relationId + " does not exist");
+        }
+        if (metadata.catalog().findRelation(relationId) instanceof View view) {
+            view.checkValid();
         }
         advanceBuild(new Build(requestId, null, 0, listIndexIds(relationId), List.of(), 0));
     }
@@ -214,20 +224,9 @@ public final class BuildCoordinator {
         return updated;
     }
 
-    /** Applies the change with its reserved ids, so that its objects keep them however often it is planned. */
     private Catalog computeNextCatalog(Build build) {
-        Catalog catalog = metadata.catalog();
-        if (build.change() == null) {
-            return catalog.withVersion(catalog.version() + 1);
-        }
-        Catalog changed = applyChange(catalog.reserveIds(build.firstObjectId() - catalog.nextId()), build.change());
-        return changed.reserveIds(Math.max(0, catalog.nextId() - changed.nextId()));
-    }
-
-    private Catalog applyChange(Catalog catalog, CatalogChange change) {
-        Catalog changed = catalog.apply(change);
-        UndoValidator.validate(catalog, change, changed);
-        if (change instanceof CatalogChange.Provisional provisional) {
+        Catalog changed = build.applyTo(metadata.catalog());
+        if (build.change() instanceof CatalogChange.Provisional provisional) {
             // The lock would prevent the removal of a constraint whose check fails.
             TableLock lock = requireNonNull(
                     changed.findProvisionalLock(provisional.lock().ownerId()));
@@ -290,6 +289,7 @@ public final class BuildCoordinator {
                 .forEach(id -> metadata.putDataflow(metadata.getDataflow(id).retireAt(cutNumber)));
         Set<Integer> changedIds = catalog.listChangedIds(previous);
         removeUnusedCounters(previous, catalog, changedIds);
+        limits.recordChange(catalog);
         metadata.setCatalog(catalog);
         boolean changesTables =
                 changedIds.stream().anyMatch(id -> previous.findTable(id) != null || catalog.findTable(id) != null);

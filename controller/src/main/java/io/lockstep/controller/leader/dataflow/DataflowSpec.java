@@ -24,8 +24,11 @@ public record DataflowSpec(
         int relationId, String relationName, int indexId, Plan plan, List<SortKey> keys, boolean flat) {
     private static final List<SortKey> IMPLICIT_KEYS = List.of(SortKey.ascending(0));
 
-    /** Returns the declared indexes of a table or view, or the implicit index of a view without any. */
+    /** Returns the declared indexes of a table or valid view, or the implicit index of a view without any. */
     static List<Integer> listRequiredIndexIds(Catalog catalog, int relationId) {
+        if (catalog.findRelation(relationId) instanceof View view && view.bindingError() != null) {
+            return List.of();
+        }
         List<Integer> declaredIds = Lists.transform(catalog.getIndexes(relationId), Index::id);
         return declaredIds.isEmpty() && catalog.findView(relationId) != null ? List.of(relationId) : declaredIds;
     }

@@ -3,19 +3,22 @@ package io.lockstep.controller.leader.dataflow;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
 
-/** Builds the indexes that have no active dataflow when a leadership starts, as after a forced recovery. */
-final class MissingDataflows {
+/** Builds the indexes that have no active dataflow when a leadership starts, as after an upgrade or a forced recovery. */
+public final class MissingDataflows {
     private static final long MIN_BACKOFF_NANOS = SECONDS.toNanos(1);
     private static final long MAX_BACKOFF_NANOS = MINUTES.toNanos(5);
 
@@ -30,13 +33,17 @@ final class MissingDataflows {
     MissingDataflows(Draft draft, BuildCoordinator builds) {
         this.draft = draft;
         this.builds = builds;
-        Catalog catalog = draft.metadata().catalog();
         long nowNanos = draft.loop().nowNanos();
-        for (CatalogObject relation : Iterables.<CatalogObject>concat(catalog.views(), catalog.indexes())) {
-            if (isMissing(relation.id())) {
-                attempts.add(new Attempt(relation.id(), nowNanos, MIN_BACKOFF_NANOS));
-            }
-        }
+        listIndexIds(draft.metadata().current())
+                .forEach(indexId -> attempts.add(new Attempt(indexId, nowNanos, MIN_BACKOFF_NANOS)));
+    }
+
+    /** Returns the declared and implicit indexes without an active dataflow. */
+    public static Set<Integer> listIndexIds(ClusterMetadata metadata) {
+        return Stream.<CatalogObject>concat(metadata.catalog().views().stream(), metadata.catalog().indexes().stream())
+                .map(CatalogObject::id)
+                .filter(indexId -> isMissing(metadata, indexId))
+                .collect(ImmutableSet.toImmutableSet());
     }
 
     void startBuilds() {
@@ -50,7 +57,7 @@ final class MissingDataflows {
             int indexId = attempt.indexId();
             if (isBuilding(indexId)) {
                 attempts.add(new Attempt(indexId, nowNanos + attempt.backoffNanos(), attempt.backoffNanos()));
-            } else if (isMissing(indexId)) {
+            } else if (isMissing(draft.metadata().current(), indexId)) {
                 builds.startIndexRebuild(List.of(indexId));
                 attempts.add(new Attempt(
                         indexId,
@@ -65,10 +72,10 @@ final class MissingDataflows {
                 .anyMatch(build -> build.rebuiltIndexIds().contains(indexId));
     }
 
-    private boolean isMissing(int indexId) {
-        Catalog catalog = draft.metadata().catalog();
+    private static boolean isMissing(ClusterMetadata metadata, int indexId) {
+        Catalog catalog = metadata.catalog();
         return DataflowSpec.isRequired(catalog, indexId)
-                && draft.metadata().dataflows().listActive(DataflowSpec.getRelationId(catalog, indexId)).stream()
+                && metadata.dataflows().listActive(DataflowSpec.getRelationId(catalog, indexId)).stream()
                         .noneMatch(dataflow -> dataflow.indexId() == indexId);
     }
 }

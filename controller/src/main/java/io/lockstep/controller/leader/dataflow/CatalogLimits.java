@@ -1,0 +1,98 @@
+package io.lockstep.controller.leader.dataflow;
+
+import io.lockstep.controller.leader.MetadataEditor;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.codec.Codec;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Refuses the schema changes after which the catalog or the dataflows would not fit the smallest node. */
+final class CatalogLimits {
+    /** The decoded copies on a controller node take about twenty times the encoded size. */
+    private static final int NODE_BYTES_PER_CATALOG_BYTE = 256;
+    /** A restore sends the catalog in one statement, in base64. */
+    private static final long MAX_CATALOG_BYTES = 11 << 20;
+
+    private static final int NODE_BYTES_PER_DATAFLOW = 1 << 20;
+
+    /** The encoded bytes of some relations, and the dataflows that they need. */
+    private record Size(long bytes, long dataflowCount) {
+        Size plus(Size other) {
+            return new Size(bytes + other.bytes, dataflowCount + other.dataflowCount);
+        }
+
+        Size minus(Size other) {
+            return new Size(bytes - other.bytes, dataflowCount - other.dataflowCount);
+        }
+    }
+
+    private final MetadataEditor metadata;
+    private Size total;
+
+    CatalogLimits(MetadataEditor metadata) {
+        this.metadata = metadata;
+        total = measureGrowth(Catalog.EMPTY, metadata.catalog());
+    }
+
+    /** Checks a successor of the current catalog. One that is already above a limit may always shrink. */
+    void checkChange(Catalog next) {
+        Size growth = measureGrowth(metadata.catalog(), next);
+        Size size = total.plus(growth);
+        long maxBytes = Math.min(MAX_CATALOG_BYTES, findLeastMemoryBytes(_ -> true) / NODE_BYTES_PER_CATALOG_BYTE);
+        if (growth.bytes() > 0 && size.bytes() > maxBytes) {
+            throw createError("the definitions of all relations would take %d bytes".formatted(size.bytes()), maxBytes);
+        }
+        long maxCount = findLeastMemoryBytes(node -> node.hasRole(Role.PROJECTOR) || node.hasRole(Role.VIEW))
+                / NODE_BYTES_PER_DATAFLOW;
+        if (growth.dataflowCount() > 0 && size.dataflowCount() > maxCount) {
+            throw createError(
+                    "the cluster would maintain %d views and indexes".formatted(size.dataflowCount()), maxCount);
+        }
+    }
+
+    /** Must precede the replacement of the current catalog by {@code next}. */
+    void recordChange(Catalog next) {
+        total = total.plus(measureGrowth(metadata.catalog(), next));
+    }
+
+    private long findLeastMemoryBytes(Predicate<ClusterNode> filter) {
+        return metadata.current().nodes().values().stream()
+                .filter(filter)
+                .mapToLong(node -> node.descriptor().memoryBytes())
+                .filter(bytes -> bytes > 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static Size measureGrowth(Catalog before, Catalog after) {
+        Set<Integer> ids = new TreeSet<>();
+        for (int id : after.listChangedIds(before)) {
+            Collections.addAll(ids, id, DataflowSpec.getRelationId(before, id), DataflowSpec.getRelationId(after, id));
+        }
+        return measureRelations(after, ids).minus(measureRelations(before, ids));
+    }
+
+    private static Size measureRelations(Catalog catalog, Set<Integer> ids) {
+        Catalog relations =
+                catalog.retainRelations(ids).withVersion(0).withUsers(List.of()).withTableLocks(List.of());
+        return new Size(
+                Codec.of(Catalog.class).encode(relations).length,
+                ids.stream()
+                        .mapToLong(id ->
+                                DataflowSpec.listRequiredIndexIds(catalog, id).size())
+                        .sum());
+    }
+
+    private static SqlException createError(String problem, long limit) {
+        return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, problem + ", but the limit is " + limit)
+                .withHint(
+                        "Drop unused relations. docs/limits.md says how the limit follows the memory of the smallest node.");
+    }
+}

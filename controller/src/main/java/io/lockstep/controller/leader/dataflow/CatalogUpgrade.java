@@ -1,0 +1,106 @@
+package io.lockstep.controller.leader.dataflow;
+
+import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.state.Ledger;
+import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.controller.state.LedgerRecord.Build;
+import io.lockstep.controller.state.LedgerRecord.TentativeChange;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.layout.ViewQueryValidator;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.analyzer.CatalogRebinder;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.InvalidDefinition;
+import io.lockstep.sql.catalog.SqlSemantics;
+import io.lockstep.sql.plan.Plans;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the definitions that an earlier release stored to the semantics of this one. It is part of the first log entry of
+ * the first leader, and a node starts its roles only with later metadata. So no node runs an outdated dataflow: those are
+ * dropped, and {@link MissingDataflows} builds their indexes again.
+ */
+public final class CatalogUpgrade {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogUpgrade.class);
+
+    private final Catalog catalog;
+    private final List<Dataflow> outdatedDataflows;
+    private final List<TentativeChange> tentativeChanges;
+    private final Map<UUID, SqlError> errorsByBuildId = new HashMap<>();
+
+    /** Plans the upgrade, which takes too long for an event loop. */
+    public CatalogUpgrade(ClusterMetadata metadata, Ledger ledger) {
+        Catalog stored = completeBuilds(metadata.catalog(), ledger.list(Build.class));
+        catalog = CatalogRebinder.rebindCatalog(stored, ViewQueryValidator::validate)
+                .withVersion(stored.version() + 1);
+        outdatedDataflows = metadata.dataflows().values().stream()
+                .filter(dataflow -> !isCurrent(dataflow, stored.semanticsVersion()))
+                .toList();
+        tentativeChanges = ledger.list(TentativeChange.class).stream()
+                .map(change -> new TentativeChange(
+                        change.key(),
+                        change.owner(),
+                        CatalogRebinder.rebindSubset(stored, change.before(), ViewQueryValidator::validate),
+                        CatalogRebinder.rebindSubset(stored, change.after(), ViewQueryValidator::validate)))
+                .toList();
+    }
+
+    public static boolean isNeeded(ClusterMetadata metadata) {
+        return metadata.catalog().semanticsVersion() != SqlSemantics.VERSION
+                || !metadata.dataflows().values().stream().allMatch(CatalogUpgrade::hasSupportedState);
+    }
+
+    public void applyTo(Draft draft) {
+        LOG.info("Upgrading the catalog to version {} of the SQL semantics", SqlSemantics.VERSION);
+        InvalidDefinition.listAll(catalog).forEach(definition -> LOG.error("{}", definition.message()));
+        draft.metadata().setCatalog(catalog);
+        for (Dataflow dataflow : outdatedDataflows) {
+            LOG.info(
+                    "Dropping the outdated dataflow {} of {}",
+                    dataflow.id(),
+                    dataflow.definition().relationName());
+            draft.metadata().removeDataflow(dataflow.id());
+        }
+        tentativeChanges.forEach(draft::put);
+        long cutNumber = draft.requireCut();
+        for (Build build : draft.ledger().list(Build.class)) {
+            draft.remove(build);
+            draft.recordOutcome(
+                    new LedgerRecord.Outcome(build.key(), cutNumber, errorsByBuildId.get(build.key()), null));
+        }
+    }
+
+    /** Pending changes hold outdated definitions too. They cannot be cancelled, because one may be the undo of another. */
+    private Catalog completeBuilds(Catalog stored, List<Build> builds) {
+        Catalog result = stored;
+        for (Build build : builds) {
+            try {
+                result = build.applyTo(result);
+            } catch (SqlException e) {
+                errorsByBuildId.put(build.key(), e.error());
+            }
+        }
+        return result;
+    }
+
+    private boolean isCurrent(Dataflow dataflow, int storedVersion) {
+        return dataflow.state() == Dataflow.State.ACTIVE
+                && hasSupportedState(dataflow)
+                && DataflowSpec.isRequired(catalog, dataflow.indexId())
+                && DataflowSpec.createForIndex(catalog, dataflow.indexId()).isComputedBy(dataflow)
+                && !Plans.containsExpression(
+                        dataflow.definition().plan(), node -> SqlSemantics.hasChangedSince(node, storedVersion));
+    }
+
+    private static boolean hasSupportedState(Dataflow dataflow) {
+        return dataflow.definition().compilerVersion() >= DataflowDefinition.MIN_COMPILER_VERSION;
+    }
+}

@@ -1,0 +1,153 @@
+package io.lockstep.sql.analyzer;
+
+import com.google.common.collect.Lists;
+import io.lockstep.sql.Identifiers;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.CheckConstraint;
+import io.lockstep.sql.catalog.ExpressionSource;
+import io.lockstep.sql.catalog.InvalidDefinition;
+import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.catalog.SqlSemantics;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.function.FunctionRegistry;
+import io.lockstep.sql.parser.SqlParser;
+import io.lockstep.sql.plan.ExpressionPrinter;
+import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the checks and defaults of a stored table under the current {@link SqlSemantics}. */
+final class TableRebinder {
+    private final Catalog catalog;
+    private final TimeZoneSearch timeZones;
+
+    TableRebinder(Catalog catalog, TimeZoneSearch timeZones) {
+        this.catalog = catalog;
+        this.timeZones = timeZones;
+    }
+
+    Table rebindTable(Table table) {
+        TableDraft draft = new TableDraft(table);
+        draft.checks.replaceAll(check -> rebindCheck(table, check));
+        draft.columns.replaceAll(column -> rebindDefault(table, column));
+        return draft.toTable();
+    }
+
+    private CheckConstraint rebindCheck(Table table, CheckConstraint check) {
+        Expression condition = rebindExpression(
+                "check constraint \"%s\" of table \"%s\"".formatted(check.name(), table.name()),
+                table,
+                check.condition(),
+                check.source(),
+                (analysis, source) -> TableConstraints.bindCheck(
+                        analysis, restoreNames(table, source), SqlParser.parseTerm(source.sql())));
+        return new CheckConstraint(check.name(), condition, check.source());
+    }
+
+    private TableColumn rebindDefault(Table table, TableColumn column) {
+        Expression stored = column.defaultValue();
+        if (stored == null) {
+            return column;
+        }
+        Expression value = rebindExpression(
+                "the default of column \"%s\" of table \"%s\"".formatted(column.name(), table.name()),
+                table,
+                stored,
+                column.defaultSource(),
+                (analysis, source) ->
+                        new TableBinder(analysis, table).bindDefault(SqlParser.parseTerm(source.sql()), column));
+        return column.withDefault(value, column.identity());
+    }
+
+    private Expression rebindExpression(
+            String description,
+            Table table,
+            Expression stored,
+            @Nullable ExpressionSource source,
+            BiFunction<Analysis, ExpressionSource, Expression> binder) {
+        try {
+            Expression rebound = source == null
+                    ? Expressions.rewrite(stored, TableRebinder::resolveFunction)
+                    : timeZones.bindLike(
+                            stored,
+                            context -> binder.apply(
+                                    new Analysis(restoreRelationNames(source), Map.of(), context, List.of()), source),
+                            List::of);
+            Expressions.forEachNode(rebound, this::checkConstantArguments);
+            return rebound;
+        } catch (RuntimeException e) {
+            String sql = source != null
+                    ? source.sql()
+                    : new ExpressionPrinter(
+                                    Lists.transform(table.columns(), column -> Identifiers.quote(column.name())))
+                            .print(stored);
+            return InvalidDefinition.createFailingExpression(
+                    CatalogRebinder.describeFailure(description + " (" + sql + ")", e), stored.type());
+        }
+    }
+
+    /** Without its text, an expression keeps its casts and overloads, and gets the current implementations. */
+    private static Expression resolveFunction(Expression node) {
+        if (!(node instanceof Expression.Call call)) {
+            return node;
+        }
+        // Release 0.3.0 appended a revision number to some signatures.
+        String signature = call.function().substring(0, call.function().lastIndexOf(')') + 1);
+        return new Expression.Call(
+                FunctionRegistry.getBySignature(signature).getSignature(), call.arguments(), call.type());
+    }
+
+    /** Throws if a changed function now refuses a constant argument, such as a pattern, whatever text it is applied to. */
+    private void checkConstantArguments(Expression node) {
+        List<Expression> arguments = Expressions.getChildren(node);
+        if (!SqlSemantics.hasChangedSince(node, catalog.semanticsVersion())
+                || !arguments.stream()
+                        .allMatch(argument -> argument instanceof Expression.Literal
+                                || argument.type().isString())) {
+            return;
+        }
+        Expression call = Expressions.mapChildren(
+                node,
+                argument -> argument instanceof Expression.Literal
+                        ? argument
+                        : new Expression.Literal("", argument.type()));
+        try {
+            var _ = ExpressionCompiler.compile(call).evaluate(new Object[0], EvaluationContext.EMPTY);
+        } catch (SqlException e) {
+            if (List.of(SqlState.FEATURE_NOT_SUPPORTED, SqlState.INVALID_REGULAR_EXPRESSION)
+                    .contains(e.error().sqlState())) {
+                throw e;
+            }
+        }
+    }
+
+    private static Table restoreNames(Table table, ExpressionSource source) {
+        TableDraft draft = new TableDraft(table);
+        draft.name = source.tableName();
+        Map<Integer, String> names = source.columnNamesByOrdinal();
+        draft.columns.replaceAll(column -> names.containsValue(column.name()) ? column.markDropped() : column);
+        names.forEach((ordinal, name) ->
+                draft.columns.set(ordinal, table.columns().get(ordinal).withName(name)));
+        return draft.toTable();
+    }
+
+    /** A default uses only the ids of the relations that it names, so a sequence can stand for each of them. */
+    private Catalog restoreRelationNames(ExpressionSource source) {
+        List<CatalogObject> relations = new ArrayList<>();
+        source.relationNamesById()
+                .forEach((id, name) ->
+                        relations.add(new Sequence(id, name, SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0)));
+        return catalog.withDefinitions(relations);
+    }
+}
