@@ -11,6 +11,7 @@ import io.lockstep.gateway.lane.SequenceCache;
 import io.lockstep.gateway.lane.TokenReporter;
 import io.lockstep.gateway.lane.TurnQueue;
 import io.lockstep.gateway.lane.WritePacer;
+import io.lockstep.gateway.statement.StatementCache;
 import io.lockstep.pgwire.BufferPool;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.audit.AuditClient;
@@ -38,6 +39,8 @@ public final class Gateway {
     public static final String BOOTSTRAP_USER = "lockstep";
 
     private static final long BYTES_PER_TABLE_SCAN = 2 << 20;
+    private static final long MIN_STATEMENT_CACHE_BYTES = 1 << 20;
+    private static final long MAX_STATEMENT_CACHE_BYTES = 16 << 20;
     private static final int MIN_CONCURRENT_TABLE_SCANS = 32;
 
     private final NodeRuntime runtime;
@@ -97,7 +100,8 @@ public final class Gateway {
             backend = new LaneBackend(
                     createLane(index),
                     clients,
-                    new BufferPool(resources.memory().messages()));
+                    new BufferPool(resources.memory().messages()),
+                    new StatementCache(computeStatementCacheBytes()));
             backends[index] = backend;
         }
         return backend.accept(connection);
@@ -111,6 +115,13 @@ public final class Gateway {
     /** Thread-safe. */
     public int getSessionCount() {
         return clients.size();
+    }
+
+    private long computeStatementCacheBytes() {
+        return Math.clamp(
+                resources.memory().operators().getCapacityBytes() / backends.length,
+                MIN_STATEMENT_CACHE_BYTES,
+                MAX_STATEMENT_CACHE_BYTES);
     }
 
     private Lane createLane(int lane) {

@@ -37,6 +37,7 @@ public final class FeedPublisher {
     private final Map<Integer, Long> expiryNanosByNodeId = new LinkedHashMap<>();
     private final List<MetadataDelta> recentDeltas = new ArrayList<>();
     private ClusterMetadata metadata;
+    private ViewBacklog publishedBacklog = ViewBacklog.EMPTY;
     private Cut latestCut;
 
     public FeedPublisher(
@@ -60,11 +61,11 @@ public final class FeedPublisher {
         if (heartbeat.treeChild() || expiryNanosByNodeId.size() < MAX_SUBSCRIBERS) {
             subscribe(nodeId);
         }
-        send(nodeId, createUpdate(heartbeat.metadataVersion(), heartbeat.cutNumber(), ageNanos));
+        send(nodeId, createUpdate(heartbeat.metadataVersion(), heartbeat.cutNumber(), ageNanos, backlogSource.get()));
     }
 
     public void sendCompleteState(int nodeId) {
-        send(nodeId, createUpdate(-1, -1, 0));
+        send(nodeId, createUpdate(-1, -1, 0, backlogSource.get()));
     }
 
     /** Advances to {@code newMetadata} and {@code newCut}. {@code deltas} lead to the former, or are empty if unknown. */
@@ -86,7 +87,7 @@ public final class FeedPublisher {
         if (!expiryNanosByNodeId.isEmpty()) {
             long nowNanos = endpoint.loop().nowNanos();
             expiryNanosByNodeId.values().removeIf(expiryNanos -> expiryNanos < nowNanos);
-            Update update = createUpdate(previousVersion, previousCutNumber, ageNanos);
+            Update update = createUpdate(previousVersion, previousCutNumber, ageNanos, takeUnpublishedBacklog());
             expiryNanosByNodeId.keySet().forEach(nodeId -> send(nodeId, update));
         }
     }
@@ -95,7 +96,17 @@ public final class FeedPublisher {
         endpoint.send(Service.CLUSTER_FEED.addressOn(nodeId), update);
     }
 
-    private Update createUpdate(long knownVersion, long knownCutNumber, long ageNanos) {
+    /** A backlog can list every dataflow, so it is pushed once, not with each cut. Receivers ignore the empty one. */
+    private ViewBacklog takeUnpublishedBacklog() {
+        ViewBacklog backlog = backlogSource.get();
+        if (!backlog.isNewerThan(publishedBacklog)) {
+            return ViewBacklog.EMPTY;
+        }
+        publishedBacklog = backlog;
+        return backlog;
+    }
+
+    private Update createUpdate(long knownVersion, long knownCutNumber, long ageNanos, ViewBacklog backlog) {
         long missingDeltaCount = Math.max(0, metadata.version() - knownVersion);
         boolean hasDeltas = missingDeltaCount <= recentDeltas.size();
         List<MetadataDelta> deltas = hasDeltas
@@ -112,7 +123,7 @@ public final class FeedPublisher {
                 base.number() > knownCutNumber ? base : null,
                 CutCodec.encode(base, cuts.subList(1, cuts.size())),
                 ageNanos,
-                backlogSource.get());
+                backlog);
     }
 
     /** Returns the available consecutive cuts that end with the latest and start no earlier than {@code firstNumber}. */

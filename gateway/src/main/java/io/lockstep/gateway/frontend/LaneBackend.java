@@ -28,9 +28,10 @@ public final class LaneBackend implements Backend {
     private final ClientRegistry clients;
     private final BufferPool buffers;
     private final DispatchQueue queue;
-    private final StatementCache statements = new StatementCache();
+    private final StatementCache statements;
 
-    public LaneBackend(Lane lane, ClientRegistry clients, BufferPool buffers) {
+    public LaneBackend(Lane lane, ClientRegistry clients, BufferPool buffers, StatementCache statements) {
+        this.statements = statements;
         this.lane = lane;
         this.clients = clients;
         this.buffers = buffers;

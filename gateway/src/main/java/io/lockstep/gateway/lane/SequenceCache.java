@@ -2,8 +2,7 @@ package io.lockstep.gateway.lane;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.HashMap;
-import java.util.Map;
+import io.lockstep.runtime.memory.LruCache;
 
 /**
  * The sequence ranges that this node has reserved. Ranges grow with the rate of use, so occasional inserts leave no
@@ -24,7 +23,7 @@ public final class SequenceCache {
         long recentUseCount;
     }
 
-    private final Map<Integer, Range> ranges = new HashMap<>();
+    private final LruCache<Integer, Range> ranges = new LruCache<>(MAX_SEQUENCE_COUNT);
 
     /** Returns an unused argument for {@link Sequence#getValue}, or -1 if a range must be reserved first. */
     public synchronized long takeCallCount(int sequenceId, long nowNanos) {
@@ -44,9 +43,7 @@ public final class SequenceCache {
 
     /** Stores a range whose value {@code first} the caller uses itself. */
     public synchronized void addRange(int sequenceId, long first, int size, long requestNanos) {
-        if (ranges.size() >= MAX_SEQUENCE_COUNT) {
-            ranges.clear();
-        }
+
         Range range = ranges.computeIfAbsent(sequenceId, _ -> new Range());
         range.recentUseCount += size;
         // Replies may arrive out of order, and a session's values must increase.

@@ -17,6 +17,7 @@ import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.AccessPath;
@@ -25,9 +26,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ public final class PageRead {
     private final ScanQuery query;
     private final long catalogVersion;
 
-    private final Map<FormatCodes, PreparedRead> preparedReads = new HashMap<>();
+    private final LruCache<FormatCodes, PreparedRead> preparedReads = new LruCache<>(MAX_CACHED_ENCODINGS);
     private long metadataVersion = -1;
     private @Nullable IndexAccess access;
     private boolean isForwarded;
@@ -217,9 +216,7 @@ public final class PageRead {
         }
         PreparedRead read = preparedReads.get(formats);
         if (read == null) {
-            if (preparedReads.size() == MAX_CACHED_ENCODINGS) {
-                preparedReads.clear();
-            }
+
             List<Boolean> binaryFlags = IntStream.range(0, query.outputs().size())
                     .mapToObj(formats::isBinary)
                     .toList();

@@ -28,6 +28,8 @@ import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +51,14 @@ final class CompiledStatement {
     private byte[] rowDescription = {};
 
     CompiledStatement(
-            Catalog catalog, ZoneId timeZone, BoundStatement bound, Function<Catalog, BoundStatement> rebinder) {
-        this.catalog = catalog;
+            Catalog completeCatalog,
+            ZoneId timeZone,
+            BoundStatement bound,
+            Function<Catalog, BoundStatement> rebinder) {
+
         this.timeZone = timeZone;
         this.bound = bound;
+        this.catalog = selectUsedRelations(completeCatalog);
         this.rebinder = rebinder;
         this.requiredPrivilege = getRequiredPrivilege(bound.command());
         Command.Query queryCommand = findQuery(bound.command());
@@ -64,6 +70,13 @@ final class CompiledStatement {
         return catalog.version() == currentCatalog.version() && timeZone.equals(currentTimeZone);
     }
 
+    boolean needsCompleteCatalog() {
+        return command() instanceof Command.Ddl
+                || command() instanceof Command.DefineUser
+                || command() instanceof Command.Subscribe;
+    }
+
+    /** Unless the statement {@link #needsCompleteCatalog}, this may have only the relations that it uses. */
     Catalog catalog() {
         return catalog;
     }
@@ -126,7 +139,7 @@ final class CompiledStatement {
 
     /** Returns whether {@code other} has the same definition of everything that the statement reads and writes. */
     boolean accessesSameRelationsIn(Catalog other) {
-        return listAccessPlans().stream().allMatch(plan -> scansSameRelationsIn(other, plan));
+        return listAccessPlans(catalog).stream().allMatch(plan -> scansSameRelationsIn(other, plan));
     }
 
     /** Returns whether the statement writes a table of {@code lock}, or reads one that its owner is still filling. */
@@ -134,7 +147,8 @@ final class CompiledStatement {
         WritePlan writePlan = findWritePlan();
         List<Integer> unreadableIds = lock.listRefilledTableIds(catalog);
         return (writePlan != null && lock.tableIds().contains(writePlan.tableId()))
-                || listAccessPlans().stream().anyMatch(plan -> UndoValidator.scansAny(catalog, plan, unreadableIds));
+                || listAccessPlans(catalog).stream()
+                        .anyMatch(plan -> UndoValidator.scansAny(catalog, plan, unreadableIds));
     }
 
     @Nullable
@@ -143,13 +157,36 @@ final class CompiledStatement {
         return change == null ? null : change.plan();
     }
 
+    /** A prepared statement may stay unused for long, and must not keep all relations of its version in memory. */
+    private Catalog selectUsedRelations(Catalog complete) {
+        if (needsCompleteCatalog()) {
+            return complete;
+        }
+        Set<Integer> ids = new TreeSet<>();
+        complete.tableLocks().forEach(lock -> ids.addAll(lock.tableIds()));
+        if (findWrite(command()) != null || findQuery(command()) != null) {
+            listAccessPlans(complete).forEach(plan -> addUsedRelationIds(complete, plan, ids));
+        }
+        return complete.retainRelations(ids);
+    }
+
+    private static void addUsedRelationIds(Catalog complete, Plan plan, Set<Integer> ids) {
+        for (Plan.Scan scan : Plans.getScans(plan)) {
+            if (scan instanceof Plan.TableScan(Table table, var _)) {
+                ShardPlan.listRelatedTables(complete, table.id()).forEach(related -> ids.add(related.id()));
+            } else if (scan instanceof Plan.ViewScan view && ids.add(view.viewId())) {
+                addUsedRelationIds(complete, complete.getView(view.viewId()).plan(), ids);
+            }
+        }
+    }
+
     /** Returns plans that scan everything that the statement reads and writes. */
-    private List<Plan> listAccessPlans() {
+    private List<Plan> listAccessPlans(Catalog schema) {
         Command.Write change = findWrite(command());
         return change == null
                 ? List.of(requireNonNull(findQuery(command())).plan())
                 : List.of(
-                        Plans.scanTable(catalog.getTable(change.plan().tableId())),
+                        Plans.scanTable(schema.getTable(change.plan().tableId())),
                         new Plan.Project(
                                 Objects.requireNonNullElse(change.source(), Plans.SINGLE_ROW),
                                 change.computedParameters()));

@@ -47,14 +47,11 @@ public final class ParsedStatement {
         if (isShared && compiled != null && compiled.isValidFor(catalog, timeZone)) {
             return compiled;
         }
-        BindingContext context =
-                new BindingContext(catalog, timeZone, session.transaction().getTimestamp());
+        long timestamp = session.transaction().getTimestamp();
+        BindingContext context = new BindingContext(catalog, timeZone, timestamp);
         CompiledStatement result = new CompiledStatement(
-                catalog,
-                timeZone,
-                bind(context),
-                newer -> bind(new BindingContext(newer, timeZone, context.timestamp)));
-        if (isShared && !context.hasReadClock) {
+                catalog, timeZone, bind(context), newer -> bind(new BindingContext(newer, timeZone, timestamp)));
+        if (isShared && !context.hasReadClock && !result.needsCompleteCatalog()) {
             compiled = result;
         }
         return result;

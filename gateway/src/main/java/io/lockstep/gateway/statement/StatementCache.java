@@ -1,36 +1,34 @@
 package io.lockstep.gateway.statement;
 
+import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.sql.type.SqlType;
-import java.util.LinkedHashMap;
 import java.util.List;
 
 /** The recently used statements of one event loop, by text and declared parameter types. */
 public final class StatementCache {
-    /** Roughly bounds the memory of the cached plans, which grows with the length of their text. */
-    private static final long MAX_WEIGHT = 256 << 10;
+    /** The syntax, plans and evaluators of a statement, which grow with its text. See journal/large-catalogs.md. */
+    private static final int BYTES_PER_STATEMENT = 2048;
 
-    private static final int ENTRY_WEIGHT = 128;
+    private static final int BYTES_PER_CHARACTER = 32;
 
-    private record Key(String sql, List<SqlType> declaredTypes) {}
+    private record Key(String sql, List<SqlType> declaredTypes) {
+        long estimateBytes() {
+            return BYTES_PER_STATEMENT + (long) BYTES_PER_CHARACTER * sql.length();
+        }
+    }
 
-    private final LinkedHashMap<Key, ParsedStatement> statements = new LinkedHashMap<>(16, 0.75f, true);
-    private long weight;
+    private final LruCache<Key, ParsedStatement> statements;
+    private final long maxStatementBytes;
+
+    public StatementCache(long maxBytes) {
+        statements = new LruCache<>(maxBytes, (key, _) -> key.estimateBytes());
+        maxStatementBytes = maxBytes / 2;
+    }
 
     public ParsedStatement parse(String sql, List<SqlType> declaredTypes) {
-        if (sql.length() > MAX_WEIGHT / 4) {
-            return new ParsedStatement(sql, declaredTypes);
-        }
         Key key = new Key(sql, declaredTypes);
-        ParsedStatement statement = statements.get(key);
-        if (statement == null) {
-            statement = new ParsedStatement(sql, declaredTypes);
-            statements.put(key, statement);
-            weight += ENTRY_WEIGHT + sql.length();
-            while (weight > MAX_WEIGHT) {
-                weight -=
-                        ENTRY_WEIGHT + statements.pollFirstEntry().getKey().sql.length();
-            }
-        }
-        return statement;
+        return key.estimateBytes() > maxStatementBytes
+                ? new ParsedStatement(sql, declaredTypes)
+                : statements.computeIfAbsent(key, absent -> new ParsedStatement(absent.sql, absent.declaredTypes));
     }
 }

@@ -15,14 +15,13 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -52,7 +51,7 @@ final class RequestDispatcher {
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
-    private final Set<SentPlan> sentPlans = new HashSet<>();
+    private final LruCache<SentPlan, Boolean> sentPlans = new LruCache<>(MAX_SENT_PLAN_COUNT);
 
     private long clientId;
     private boolean tickScheduled;
@@ -190,13 +189,15 @@ final class RequestDispatcher {
         }
 
         private Operation attachPlans(PendingRequest request) {
-            if (sentPlans.size() > MAX_SENT_PLAN_COUNT) {
-                sentPlans.clear();
-            }
+
             boolean needsPlans = request.sendCount > 1;
             for (ShardStatement statement : request.statements) {
-                needsPlans |= sentPlans.add(new SentPlan(
-                        requireNonNull(leaderAddress), statement.plan().id()));
+                SentPlan plan = new SentPlan(
+                        requireNonNull(leaderAddress), statement.plan().id());
+                if (sentPlans.get(plan) == null) {
+                    sentPlans.put(plan, true);
+                    needsPlans = true;
+                }
             }
             if (needsPlans && request.operation instanceof Operation.Execute execute) {
                 return execute.withPlans(request.statements.stream()

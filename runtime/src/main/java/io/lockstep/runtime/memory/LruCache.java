@@ -53,6 +53,11 @@ public final class LruCache<K, V> {
         }
     }
 
+    public void clear() {
+        entries.clear();
+        weight = 0;
+    }
+
     public void remove(K key) {
         V value = entries.remove(key);
         if (value != null) {

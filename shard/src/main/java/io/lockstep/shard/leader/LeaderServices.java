@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
 
 /** What the shard leaders of one lane share: caches, the admission limit and the way to the network. */
 public final class LeaderServices {
+    private static final long MIN_PLAN_CACHE_BYTES = 1 << 20;
+    private static final long MAX_PLAN_CACHE_BYTES = 64 << 20;
     private static final int MAX_OFF_LOOP_REQUESTS = 4096;
 
     final EventLoop loop;
@@ -21,7 +23,7 @@ public final class LeaderServices {
     final ClusterView cluster;
     final ShardStore store;
     final ReadBudget readBudget;
-    final PlanCache plans = new PlanCache();
+    final PlanCache plans;
     final ReferenceChecker references;
     final Counter commitCounter;
     final Counter overloadCounter;
@@ -49,6 +51,7 @@ public final class LeaderServices {
         this.store = store;
         this.replication = replication;
         this.memoryBytes = memoryBytes;
+        this.plans = new PlanCache(Math.clamp(memoryBytes / 8, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
         this.readBudget = new ReadBudget(loop);
         this.references = new ReferenceChecker(
                 loop, cluster, new ShardClient(runtime, replication.lane(), cluster), memoryBytes / 4);

@@ -2,43 +2,54 @@ package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.shard.execution.CompiledPlan;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The compiled plans of one node, by id. A client sends a plan again when it has been evicted. */
 final class PlanCache {
-    private static final long MAX_ENCODED_BYTES = 4 << 20;
+
+    /** A decoded and compiled plan takes about this many bytes for each encoded one. */
+    private static final int EXPANSION_FACTOR = 12;
 
     private record CachedPlan(CompiledPlan plan, int encodedBytes) {}
 
-    private final Object2ObjectLinkedOpenHashMap<UUID, CachedPlan> plans = new Object2ObjectLinkedOpenHashMap<>();
-    private long encodedBytes;
+    private final LruCache<UUID, CachedPlan> plans;
+
+    PlanCache(long maxBytes) {
+        plans = new LruCache<>(maxBytes, (_, cached) -> (long) EXPANSION_FACTOR * cached.encodedBytes());
+    }
 
     /** Returns the plan of each call, or null if one is unknown. */
     @Nullable
     List<CompiledPlan> resolve(Operation.Execute operation) {
-        while (encodedBytes > MAX_ENCODED_BYTES) {
-            encodedBytes -= plans.removeFirst().encodedBytes();
-        }
-        for (byte[] encoded : operation.plans()) {
-            UUID planId = ShardPlan.computeId(encoded);
-            if (!plans.containsKey(planId)) {
-                plans.put(planId, new CachedPlan(new CompiledPlan(ShardPlan.decode(encoded)), encoded.length));
-                encodedBytes += encoded.length;
-            }
-        }
+        // The plans of one request may together exceed the cache.
+        Map<UUID, CachedPlan> attached = operation.plans().isEmpty() ? Map.of() : addPlans(operation.plans());
         List<CompiledPlan> resolved = new ArrayList<>(operation.calls().size());
         for (Operation.Call call : operation.calls()) {
-            CachedPlan cached = plans.getAndMoveToLast(call.planId());
+            CachedPlan cached = attached.getOrDefault(call.planId(), plans.get(call.planId()));
             if (cached == null) {
                 return null;
             }
             resolved.add(cached.plan());
         }
         return resolved;
+    }
+
+    private Map<UUID, CachedPlan> addPlans(List<byte[]> encodedPlans) {
+        Map<UUID, CachedPlan> added = new HashMap<>();
+        for (byte[] encoded : encodedPlans) {
+            UUID planId = ShardPlan.computeId(encoded);
+            added.put(
+                    planId,
+                    plans.computeIfAbsent(
+                            planId, _ -> new CachedPlan(new CompiledPlan(ShardPlan.decode(encoded)), encoded.length)));
+        }
+        return added;
     }
 }

@@ -201,11 +201,8 @@ final class CatalogFunctions {
     }
 
     private static @Nullable Object getConstraintDefinition(Catalog catalog, Object[] arguments) {
-        return ConstraintDescription.listAll(catalog).stream()
-                .filter(constraint -> arguments[0].equals(constraint.oid()))
-                .map(constraint -> constraint.printDefinition(catalog))
-                .findFirst()
-                .orElse(null);
+        ConstraintDescription constraint = ConstraintDescription.findByOid(catalog, (Long) arguments[0]);
+        return constraint == null ? null : constraint.printDefinition(catalog);
     }
 
     private static @Nullable Object getSerialSequence(Catalog catalog, Object[] arguments) {

@@ -1,5 +1,8 @@
 package io.lockstep.sql.system;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.catalog.Catalog;
@@ -32,12 +35,21 @@ record ConstraintDescription(
         @Nullable ForeignKey foreignKey) {
     private static final long FIRST_OID = 1L << 30;
 
+    /** A query may look up every constraint of a catalog. */
+    private static final LoadingCache<Catalog, List<ConstraintDescription>> BY_CATALOG =
+            CacheBuilder.newBuilder().weakKeys().maximumSize(2).build(CacheLoader.from(ConstraintDescription::listAll));
+
     /** The first letter of each name is its {@code contype}. */
     enum Kind {
         PRIMARY_KEY,
         UNIQUE,
         CHECK,
         FOREIGN_KEY
+    }
+
+    static @Nullable ConstraintDescription findByOid(Catalog catalog, long oid) {
+        List<ConstraintDescription> all = BY_CATALOG.getUnchecked(catalog);
+        return oid >= FIRST_OID && oid - FIRST_OID < all.size() ? all.get((int) (oid - FIRST_OID)) : null;
     }
 
     static List<ConstraintDescription> listAll(Catalog catalog) {

@@ -2,13 +2,26 @@ package io.lockstep.sql.system;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.ResultColumn;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the system relations and catalog functions of one catalog version. */
 public final class SystemCatalog {
+    /** All sessions share the rows of a catalog version, which may take megabytes. */
+    private static final LoadingCache<Catalog, Map<String, List<Object[]>>> ROWS_BY_RELATION_NAME =
+            CacheBuilder.newBuilder()
+                    .weakKeys()
+                    .softValues()
+                    .maximumSize(2)
+                    .build(CacheLoader.from(_ -> new ConcurrentHashMap<>()));
+
     private final Catalog catalog;
 
     public SystemCatalog(Catalog catalog) {
@@ -21,12 +34,20 @@ public final class SystemCatalog {
         return relation == null ? null : relation.columns();
     }
 
-    /** Returns the rows of the relation {@code qualifiedName}, or null if it is not served here. */
+    /**
+     * Returns the rows of the relation {@code qualifiedName}, which must not be modified, or null if it is not served here.
+     * Thread-safe. The first call for a catalog version describes all its relations.
+     */
     public @Nullable List<Object[]> getRows(String qualifiedName) {
         SystemRelation relation = SystemRelation.BY_NAME.get(qualifiedName);
-        if (relation == null) {
-            return null;
-        }
+        return relation == null
+                ? null
+                : ROWS_BY_RELATION_NAME
+                        .getUnchecked(catalog)
+                        .computeIfAbsent(qualifiedName, _ -> computeRows(relation));
+    }
+
+    private List<Object[]> computeRows(SystemRelation relation) {
         SystemRows rows = new SystemRows(relation);
         DatabaseDescriber.describe(catalog, rows);
         new RelationDescriber(catalog, rows).describe();

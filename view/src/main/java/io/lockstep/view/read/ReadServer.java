@@ -10,10 +10,10 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.sql.SqlException;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -41,14 +41,15 @@ final class ReadServer {
 
     private final GuardedReader reader;
     private final ByteWriter output = new ByteWriter();
-    private final LinkedHashMap<ByteKey, ShapeReader> shapes = new LinkedHashMap<>();
+    private final LruCache<ByteKey, ShapeReader> shapes = new LruCache<>(
+            MAX_CACHED_SHAPE_BYTES,
+            (key, _) -> Math.max(key.bytes().length, MAX_CACHED_SHAPE_BYTES / MAX_CACHED_SHAPES));
     private final ArrayDeque<PendingRead> cutWaiters = new ArrayDeque<>();
     private final ArrayDeque<PendingRead> diskWaiters = new ArrayDeque<>();
     private final AtomicBoolean needsWakeUp = new AtomicBoolean();
     private boolean isPollScheduled;
     private int largeReadCount;
     private int diskReadCount;
-    private long cachedShapeBytes;
 
     ReadServer(EventLoop loop, ReadService service) {
         this.loop = loop;
@@ -62,13 +63,9 @@ final class ReadServer {
     }
 
     void onRead(ViewMessage.Read read, Consumer<Message> responder) {
-        ShapeReader shape = shapes.computeIfAbsent(new ByteKey(read.shape()), key -> {
-            cachedShapeBytes += key.bytes().length;
-            return prepare(Codec.of(ReadShape.class).decode(key.bytes()));
-        });
-        while (shapes.size() > MAX_CACHED_SHAPES || (cachedShapeBytes > MAX_CACHED_SHAPE_BYTES && shapes.size() > 1)) {
-            cachedShapeBytes -= shapes.pollFirstEntry().getKey().bytes().length;
-        }
+        ShapeReader shape = shapes.computeIfAbsent(
+                new ByteKey(read.shape()),
+                key -> prepare(Codec.of(ReadShape.class).decode(key.bytes())));
         execute(new PendingRead(shape, read, loop.nowNanos(), responder));
     }
 
