@@ -1,5 +1,11 @@
 package io.lockstep.jdbc;
 
+import java.math.BigInteger;
+import java.util.Properties;
+import org.postgresql.jdbc.PgArray;
+import org.postgresql.util.PGobject;
+import java.lang.reflect.Array;
+import com.google.common.reflect.Reflection;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Primitives;
 import java.lang.reflect.InvocationTargetException;
@@ -16,31 +22,35 @@ import java.util.UUID;
 /** A JDBC call that can be repeated on the connection or statement of another node. */
 record Invocation(Method method, Object[] arguments) {
 
-    private static final List<Class<?>> STABLE_TYPES = List.of(
-            String.class,
-            BigDecimal.class,
-            UUID.class,
-            Temporal.class,
-            Enum.class,
-            byte[].class,
-            Date.class,
-            Calendar.class);
+    private static final List<Class<?>> IMMUTABLE_TYPES =
+            List.of(String.class, BigDecimal.class, BigInteger.class, UUID.class, Temporal.class, Enum.class);
 
     String getName() {
         return method.getName();
     }
 
-    /** Copies the arguments that an application may reuse after the call: byte arrays, dates and calendars. */
+    /** Copies the arguments that an application may change or free after the call, as far as their types allow. */
     @SuppressWarnings("JavaUtilDate") // JDBC's Timestamp, Date and Time extend it.
-    Invocation copyArguments() {
+    Invocation copyArguments() throws SQLException {
         Object[] copies = arguments.clone();
         for (int i = 0; i < copies.length; i++) {
-            if (copies[i] instanceof byte[] bytes) {
-                copies[i] = bytes.clone();
-            } else if (copies[i] instanceof Date date) {
+            if (copies[i] instanceof Date date) {
                 copies[i] = date.clone();
             } else if (copies[i] instanceof Calendar calendar) {
                 copies[i] = calendar.clone();
+            } else if (copies[i] instanceof Properties properties) {
+                copies[i] = properties.clone();
+            } else if (copies[i] instanceof PgArray array) {
+                copies[i] = copySqlArray(array);
+            } else if (copies[i] instanceof PGobject object && object.getClass() == PGobject.class) {
+                var copy = new PGobject();
+                copy.setType(object.getType());
+                copy.setValue(object.getValue());
+                copies[i] = copy;
+            } else if (copies[i] != null && isArrayOfImmutables(copies[i].getClass())) {
+                int length = Array.getLength(arguments[i]);
+                copies[i] = Array.newInstance(arguments[i].getClass().getComponentType(), length);
+                System.arraycopy(arguments[i], 0, copies[i], 0, length);
             }
         }
         return new Invocation(method, copies);
@@ -48,10 +58,12 @@ record Invocation(Method method, Object[] arguments) {
 
     /** Returns whether each argument is immutable, or of a type that {@link #copyArguments} copies. */
     boolean hasStableArguments() {
-        return Arrays.stream(arguments)
-                .allMatch(value -> value == null
-                        || Primitives.isWrapperType(value.getClass())
-                        || STABLE_TYPES.stream().anyMatch(type -> type.isInstance(value)));
+        for (Object value : arguments) {
+            if (value != null && !isImmutable(value.getClass()) && !isCopied(value.getClass())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     Object applyTo(Object target) throws SQLException {
@@ -64,5 +76,33 @@ record Invocation(Method method, Object[] arguments) {
         } catch (IllegalAccessException failure) {
             throw new SQLException("cannot call " + method, failure);
         }
+    }
+
+    private static boolean isImmutable(Class<?> type) {
+        return Primitives.unwrap(type).isPrimitive()
+                || IMMUTABLE_TYPES.stream().anyMatch(immutable -> immutable.isAssignableFrom(type));
+    }
+
+    private static boolean isArrayOfImmutables(Class<?> type) {
+        return type.isArray() && isImmutable(type.getComponentType());
+    }
+
+    private static boolean isCopied(Class<?> type) {
+        return type == PGobject.class
+                || type == PgArray.class
+                || isArrayOfImmutables(type)
+                || Date.class.isAssignableFrom(type)
+                || Calendar.class.isAssignableFrom(type);
+    }
+
+    /** Of an array from another driver, pgjdbc reads only the element type and the text. */
+    private static java.sql.Array copySqlArray(PgArray array) throws SQLException {
+        String elementType = array.getBaseTypeName();
+        String text = array.toString();
+        return Reflection.newProxy(java.sql.Array.class, (proxy, called, ignored) -> switch (called.getName()) {
+            case "getBaseTypeName" -> elementType;
+            case "toString" -> text;
+            default -> throw new UnsupportedOperationException(called.getName());
+        });
     }
 }

@@ -34,7 +34,7 @@ public final class LockstepDriver implements Driver {
     /** What all the connections to the same seed addresses share. Static, because a pool may create its own driver. */
     private static final Map<List<HostAndPort>, SharedState> SHARED_STATES = new ConcurrentHashMap<>();
 
-    private record SharedState(Topology topology, AtomicReference<SessionToken> token) {}
+    private record SharedState(Topology topology, SharedToken token) {}
 
     @Override
     public @Nullable Connection connect(String url, @Nullable Properties info) throws SQLException {
@@ -48,9 +48,9 @@ public final class LockstepDriver implements Driver {
         }
         SharedState shared = SHARED_STATES.computeIfAbsent(
                 listSeeds(properties),
-                seeds -> new SharedState(new Topology(seeds), new AtomicReference<>(SessionToken.EMPTY)));
-        AtomicReference<SessionToken> token =
-                sharesToken(properties) ? shared.token() : new AtomicReference<>(SessionToken.EMPTY);
+                seeds -> new SharedState(new Topology(seeds), new SharedToken()));
+        SharedToken token =
+                sharesToken(properties) ? shared.token() : new SharedToken();
         return RoutingConnection.open(new NodeConnections(shared.topology(), properties, token), shared.topology());
     }
 

@@ -11,18 +11,23 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
-/** A pgjdbc connection to one node, and what its server session has seen of the driver's token. */
+/** A pgjdbc connection to one node, and what its server session has seen of the driver's token. Any thread may collect the token. */
 final class NodeConnection {
     final HostAndPort address;
     final BaseConnection connection;
-    private final AtomicReference<SessionToken> driverToken;
+    private final SharedToken driverToken;
     private SessionToken seenToken = SessionToken.EMPTY;
     private @Nullable String reportedText = "";
 
     /** The session's token after the application last set it, or null until that has been collected. */
     private @Nullable SessionToken applicationToken = SessionToken.EMPTY;
 
-    NodeConnection(HostAndPort address, BaseConnection connection, AtomicReference<SessionToken> driverToken) {
+    private boolean isRunningStatement;
+
+    /** False in a transaction that pgjdbc has started by itself, for a savepoint or a metadata query. */
+    private boolean hasTransactionToken;
+
+    NodeConnection(HostAndPort address, BaseConnection connection, SharedToken driverToken) {
         this.address = address;
         this.connection = connection;
         this.driverToken = driverToken;
@@ -32,11 +37,36 @@ final class NodeConnection {
         return connection.getTransactionState() != TransactionState.IDLE;
     }
 
-    /** Returns the token to send before the next statement, if that starts a transaction and the session lacks it. */
+    void markExposed() {
+        driverToken.addExposedConnection(this);
+    }
+
+    /** Suspends the collection of tokens, because the statement may set one that must not be shared. */
+    synchronized void startStatement() throws SQLException {
+        collectToken();
+        isRunningStatement = true;
+    }
+
+    synchronized void finishStatement() throws SQLException {
+        isRunningStatement = false;
+        hasTransactionToken = true;
+        collectToken();
+    }
+
+    /** Returns the token to send before the next statement, if that is a transaction's first and the session lacks it. */
     @Nullable
-    SessionToken findMissingToken() {
-        SessionToken required = requireNonNull(driverToken.get());
-        return isInTransaction() || seenToken.covers(required) ? null : required;
+    SessionToken findMissingToken() throws SQLException {
+        if (hasTransactionToken() || connection.getTransactionState() == TransactionState.FAILED) {
+            return null;
+        }
+        SessionToken required = driverToken.collectCurrent();
+        synchronized (this) {
+            return seenToken.covers(required) ? null : required;
+        }
+    }
+
+    private synchronized boolean hasTransactionToken() {
+        return hasTransactionToken;
     }
 
     /** Sends a missing token in a round trip of its own. */
@@ -56,22 +86,26 @@ final class NodeConnection {
     }
 
     /** Keeps the token that the last statement has set out of the driver's. A forged one would stall every connection. */
-    void markTokenSetByApplication() {
+    synchronized void markTokenSetByApplication() {
         applicationToken = null;
     }
 
-    void markSent(SessionToken token) {
+    synchronized void markSent(SessionToken token) {
         seenToken = seenToken.merge(token);
     }
 
     /** Forgets what was sent, after a statement that may have replaced the session's token. */
-    void forgetSentTokens() {
+    synchronized void forgetSentTokens() {
         seenToken = SessionToken.EMPTY;
         reportedText = "";
     }
 
     /** Adds the token that the server last reported to the driver's token. */
-    void collectToken() throws SQLException {
+    synchronized void collectToken() throws SQLException {
+        if (isRunningStatement) {
+            return;
+        }
+        hasTransactionToken &= isInTransaction();
         String text = connection.getParameterStatus("lockstep.token");
         if (applicationToken == null || !Objects.equals(text, reportedText)) {
             SessionToken reported = SessionToken.decode(text);
@@ -80,7 +114,7 @@ final class NodeConnection {
             applicationToken = Objects.requireNonNullElse(applicationToken, reported);
             SessionToken observed = reported.subtract(applicationToken);
             SessionToken covered = observed.equals(reported) ? seenToken : SessionToken.EMPTY;
-            driverToken.updateAndGet(token -> token.mergeReported(observed, covered));
+            driverToken.mergeReported(observed, covered);
         }
     }
 }

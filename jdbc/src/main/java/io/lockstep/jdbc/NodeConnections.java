@@ -30,7 +30,7 @@ final class NodeConnections {
 
     private final Topology topology;
     private final Properties properties;
-    private final AtomicReference<SessionToken> token;
+    private final SharedToken token;
     /** Concurrent, because another thread may close or abort the JDBC connection. */
     private final Map<HostAndPort, NodeConnection> connections = new ConcurrentHashMap<>();
 
@@ -45,7 +45,7 @@ final class NodeConnections {
     /** How many objects are bound to the primary's socket, and would miss a transaction on another one. */
     private int pinCount;
 
-    NodeConnections(Topology topology, Properties properties, AtomicReference<SessionToken> token) throws SQLException {
+    NodeConnections(Topology topology, Properties properties, SharedToken token) throws SQLException {
         this.topology = topology;
         this.properties = properties;
         this.token = token;
@@ -131,7 +131,7 @@ final class NodeConnections {
     void applySetting(Invocation setter) throws SQLException {
         setter.applyTo(primary.connection);
         boolean isKeyed = setter.getName().equals("setClientInfo") && setter.arguments().length == 2;
-        settings.put(isKeyed ? List.of(setter.method(), setter.arguments()[0]) : List.of(setter.method()), setter);
+        settings.put(isKeyed ? List.of(setter.method(), setter.arguments()[0]) : List.of(setter.method()), setter.copyArguments());
         for (NodeConnection other : connections.values()) {
             if (!other.equals(primary)) {
                 setter.applyTo(other.connection);

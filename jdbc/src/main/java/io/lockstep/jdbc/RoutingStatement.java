@@ -59,6 +59,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
         base = recording.createOn(baseNode.connection);
         current = base;
         setPinned(!recording.isRepeatable() || recording.isUpdatable());
+if (recording.isUpdatable()) { baseNode.markExposed(); }
     }
 
     @Override
@@ -86,13 +87,14 @@ final class RoutingStatement extends AbstractInvocationHandler {
         }
         if (name.equals("unwrap")) {
             isUnwrapped = true;
+baseNode.markExposed();
         }
         Object result = call.applyTo(base);
         recordCall(call);
         return result;
     }
 
-    private void recordCall(Invocation call) {
+    private void recordCall(Invocation call) throws SQLException {
         recording.record(call);
         setPinned(isUnwrapped || !recording.isRepeatable() || recording.isUpdatable());
     }
@@ -194,6 +196,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
 
     private Object executeAndCollectToken(NodeConnection node, Invocation call, String sql, boolean hasRoute)
             throws SQLException {
+        node.startStatement();
         try {
             SessionToken prefixToken =
                     isSingleExecution(call) && recording.acceptsTokenPrefix() ? node.findMissingToken() : null;
@@ -211,8 +214,8 @@ final class RoutingStatement extends AbstractInvocationHandler {
             if (!hasRoute) {
                 detectSessionState(sql);
             }
-            node.collectToken();
-            connections.sequences.collectValues(node);
+            node.finishStatement();
+connections.sequences.collectValues(node);
         }
     }
 

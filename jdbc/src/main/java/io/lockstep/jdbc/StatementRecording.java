@@ -1,5 +1,7 @@
 package io.lockstep.jdbc;
 
+import java.util.BitSet;
+import java.util.regex.Pattern;
 import java.io.InputStream;
 import java.io.Reader;
 import java.sql.Connection;
@@ -20,11 +22,19 @@ final class StatementRecording {
 
     private static final int MAX_BATCH_ROWS = 1024;
 
+    /** Other statements, such as SET TRANSACTION and DISCARD ALL, may have to be the first of their transaction. */
+    private static final Pattern ACCESSES_ROWS =
+            Pattern.compile("\\s*+(/\\*.*?\\*/\\s*)?(select|insert|update|delete|with)\\b", Pattern.CASE_INSENSITIVE);
+
     private final Invocation creation;
     private final Map<String, Invocation> options = new LinkedHashMap<>();
     private final Map<Integer, Invocation> parameters = new HashMap<>();
     private final List<Map<Integer, Invocation>> batchRows = new ArrayList<>();
+    /** The parameters whose recorded value may differ from the one that was set, such as a stream. */
+    private final BitSet unstableParameters = new BitSet();
+
     private boolean hasUnrecordedBatch;
+    private boolean closesOnCompletion;
 
     StatementRecording(Invocation creation) {
         this.creation = creation;
@@ -35,16 +45,16 @@ final class StatementRecording {
         return creation.getName().equals("createStatement") ? "" : (String) creation.arguments()[0];
     }
 
-    void record(Invocation call) {
+    void record(Invocation call) throws SQLException {
         if (call.getName().equals("clearParameters")) {
-            parameters.clear();
-        } else if (call.getName().equals("addBatch")) {
+            parameters.clear(); unstableParameters.clear(); } else if (call.getName().equals("closeOnCompletion")) { closesOnCompletion = true; } else if (call.getName().equals("addBatch")) {
             recordBatchRow(call);
         } else if (call.getName().endsWith("Batch")) {
             batchRows.clear();
             hasUnrecordedBatch = false;
         } else if (call.getName().startsWith("set") && call.method().getDeclaringClass() == PreparedStatement.class) {
             parameters.put((Integer) call.arguments()[0], call.copyArguments());
+unstableParameters.set((Integer) call.arguments()[0], !call.hasStableArguments());
         } else if (call.getName().startsWith("set")) {
             options.put(call.getName(), call);
         }
@@ -64,18 +74,17 @@ final class StatementRecording {
                 && creation.arguments()[concurrencyIndex].equals(ResultSet.CONCUR_UPDATABLE);
     }
 
-    /** Returns false for a callable statement, an unrecorded batch, and a stream parameter, which can be read only once. */
+    /** Returns whether a statement created from this recording would behave as the original. */
     boolean isRepeatable() {
         return !hasUnrecordedBatch
-                && !creation.getName().equals("prepareCall")
-                && parameters.values().stream()
-                        .map(setter -> setter.arguments()[1])
-                        .noneMatch(value -> value instanceof InputStream || value instanceof Reader);
+                && unstableParameters.isEmpty()
+                && !closesOnCompletion
+                && !creation.getName().equals("prepareCall");
     }
 
     /** Returns false if generated keys or result set options were requested, which apply to every part of the SQL. */
     boolean acceptsTokenPrefix() {
-        return creation.arguments().length == 1 && isRepeatable();
+        return creation.arguments().length == 1 && isRepeatable() && ACCESSES_ROWS.matcher(getSql()).lookingAt();
     }
 
     Statement createOn(Connection connection) throws SQLException {
@@ -104,7 +113,7 @@ final class StatementRecording {
     private void recordBatchRow(Invocation call) {
         hasUnrecordedBatch |= call.arguments().length > 0
                 || batchRows.size() == MAX_BATCH_ROWS
-                || !parameters.values().stream().allMatch(Invocation::hasStableArguments);
+                || !unstableParameters.isEmpty();
         if (!hasUnrecordedBatch) {
             batchRows.add(Map.copyOf(parameters));
         }

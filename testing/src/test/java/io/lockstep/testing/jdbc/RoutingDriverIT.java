@@ -1,5 +1,12 @@
 package io.lockstep.testing.jdbc;
 
+import java.sql.Array;
+import java.sql.Types;
+import org.postgresql.util.PGobject;
+import org.postgresql.util.PGInterval;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import java.io.StringReader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,6 +84,80 @@ class RoutingDriverIT {
                 writer.setAutoCommit(true);
                 assertThat(queryLong(reader, READ, 1L)).isEqualTo(count);
             }
+        }
+    }
+
+    @Test
+    void storesTheValueThatEachParameterHadWhenItWasSet() throws SQLException {
+        cluster.execute("CREATE TABLE documents (id bigint PRIMARY KEY, a jsonb, b jsonb, c int[], d text[], e interval)");
+        try (Connection connection = connect("")) {
+            for (long id = 0; id < 24; id++) {
+                try (PreparedStatement insert = connection.prepareStatement("INSERT INTO documents VALUES (?, ?, ?, ?, ?, ?)")) {
+                    insert.setLong(1, id);
+                    var document = new PGobject();
+                    document.setType("jsonb");
+                    document.setValue("1");
+                    insert.setObject(2, document);
+                    document.setValue("2");
+                    insert.setObject(3, document);
+                    int[] numbers = {3};
+                    insert.setObject(4, numbers);
+                    numbers[0] = 0;
+                    Array words = connection.createArrayOf("text", new String[] {"four"});
+                    insert.setArray(5, words);
+                    words.free();
+                    var interval = new PGInterval(0, 0, 5, 0, 0, 0);
+                    insert.setObject(6, id % 2 == 0 ? interval : "5 days", Types.OTHER);
+                    interval.setDays(0);
+                    insert.executeUpdate();
+                }
+                assertThat(queryLong(
+                                connection,
+                                "SELECT count(*) FROM documents WHERE id = ? AND concat(a, b, c, d, e) = '12{3}{four}5 days'",
+                                id))
+                        .isEqualTo(1);
+            }
+        }
+    }
+
+    @Test
+    void transactionThatPgjdbcStartsByItselfReadsTheWritesOfOtherConnections() throws SQLException {
+        try (Connection writer = connect("");
+                Connection reader = connect("")) {
+            reader.setAutoCommit(false);
+            for (int count = 1; count <= 200; count++) {
+                addPayment(writer, 901);
+                Object unused = count % 2 == 0 ? reader.setSavepoint() : reader.getSchema();
+                assertThat(queryLong(reader, READ, 901L)).isEqualTo(count);
+                reader.commit();
+            }
+        }
+    }
+
+    @Test
+    void connectionsReadWhatWasCopiedThroughAnUnwrappedOne() throws Exception {
+        try (Connection writer = connect("");
+                Connection reader = connect("")) {
+            CopyManager copier = writer.unwrap(PGConnection.class).getCopyAPI();
+            for (int count = 1; count <= 100; count++) {
+                copier.copyIn("COPY payments FROM STDIN", new StringReader(PAYMENT_IDS.incrementAndGet() + "\t902\t1\n"));
+                assertThat(queryLong(reader, READ, 902L)).isEqualTo(count);
+            }
+        }
+    }
+
+    @Test
+    void pendingTokenDoesNotChangeWhatAStatementDoes() throws SQLException {
+        try (Connection writer = connect("");
+                Connection connection = connect("");
+                PreparedStatement query = connection.prepareStatement("SELECT 7");
+                PreparedStatement discard = connection.prepareStatement("DISCARD ALL")) {
+            addPayment(writer, 903);
+            query.closeOnCompletion();
+            query.executeQuery().close();
+            assertThat(query.isClosed()).isTrue();
+            addPayment(writer, 903);
+            assertThat(discard.execute()).isFalse();
         }
     }
 
