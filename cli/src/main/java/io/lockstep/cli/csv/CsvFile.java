@@ -28,7 +28,7 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
     private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
     private static final int MAX_HEADER_ROW = 50;
 
-    /** A record and the line on which it starts. An empty field without quotes is null. */
+    /** A record and the line on which it starts. A field without quotes is null if it is the null marker, by default empty. */
     record Row(long lineNumber, @Nullable String[] fields) {
         boolean isBlank() {
             return Arrays.stream(fields).allMatch(Row::isBlankField);
@@ -99,6 +99,11 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
     private static boolean isPadded(Row header) {
         return header.fields().length > 1
                 && Arrays.stream(header.fields()).skip(1).allMatch(field -> field != null && field.startsWith(" "));
+    }
+
+    /** As in COPY, only a field that has this text and no quotes is then null. */
+    CsvFile withNullMarker(String marker) {
+        return new CsvFile(path, charset, format.builder().setNullString(marker).get(), header);
     }
 
     /** Streams the non-blank rows below the header. Close the stream. */

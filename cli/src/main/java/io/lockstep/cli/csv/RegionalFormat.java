@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * depends on it is refused.
  */
 record RegionalFormat(
-        @Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder, boolean isSemicolonDelimited) {
+        @Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder, boolean isSemicolonDelimited, boolean isDecimalMarkDeclared) {
     private static final int MONTH_COUNT = 12;
     private static final Pattern YEAR_LAST_DATE = Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4})\\b(.*)");
     private static final Pattern YEAR_FIRST_DATE = Pattern.compile("(\\d{4})[./](\\d{1,2})[./](\\d{1,2})\\b(.*)");
@@ -53,6 +53,10 @@ record RegionalFormat(
         }
     }
 
+    RegionalFormat(@Nullable DecimalMark declaredMark, @Nullable DateOrder declaredOrder, boolean isSemicolonDelimited) {
+        this(declaredMark, declaredOrder, isSemicolonDelimited, declaredMark != null);
+    }
+
     /** Returns this format with the convention that {@code text} proves, if that was unknown. */
     RegionalFormat inferConvention(String text, SqlType type) {
         if (decimalMark == null
@@ -60,16 +64,15 @@ record RegionalFormat(
                 && DecimalMark.POINT.accepts(text) != DecimalMark.COMMA.accepts(text)) {
             return new RegionalFormat(
                     DecimalMark.POINT.accepts(text) ? DecimalMark.POINT : DecimalMark.COMMA,
-                    dateOrder,
-                    isSemicolonDelimited);
+                    dateOrder, isSemicolonDelimited, false);
         }
         Matcher date = YEAR_LAST_DATE.matcher(text);
         if (dateOrder == null && hasDate(type) && date.matches()) {
             if (Integer.parseInt(date.group(3)) > MONTH_COUNT) {
-                return new RegionalFormat(decimalMark, DateOrder.MDY, isSemicolonDelimited);
+                return new RegionalFormat(decimalMark, DateOrder.MDY, isSemicolonDelimited, isDecimalMarkDeclared);
             }
             if (Integer.parseInt(date.group(1)) > MONTH_COUNT || date.group(2).equals(".")) {
-                return new RegionalFormat(decimalMark, DateOrder.DMY, isSemicolonDelimited);
+                return new RegionalFormat(decimalMark, DateOrder.DMY, isSemicolonDelimited, isDecimalMarkDeclared);
             }
         }
         return this;
@@ -99,11 +102,21 @@ record RegionalFormat(
 
     private String normalizeNumber(String text, boolean isInteger) {
         DecimalMark mark = Objects.requireNonNullElse(decimalMark, DecimalMark.POINT);
-        if (decimalMark == null && DecimalMark.COMMA.accepts(text)) {
-            boolean isAmbiguous = text.contains(",") || (text.contains(".") && (isInteger || isSemicolonDelimited));
-            checkArgument(!isAmbiguous, "\"%s\" is ambiguous; pass --decimal-mark point or --decimal-mark comma", text);
-        }
+        checkArgument(
+                isDecimalMarkDeclared || !isAmbiguousNumber(text, isInteger),
+                "\"%s\" is ambiguous; pass --decimal-mark point or --decimal-mark comma",
+                text);
         return mark.accepts(text) ? mark.normalize(text) : text;
+    }
+
+    private boolean isAmbiguousNumber(String text, boolean isInteger) {
+        if (decimalMark == null) {
+            return DecimalMark.COMMA.accepts(text)
+                    && (text.contains(",") || (text.contains(".") && (isInteger || isSemicolonDelimited)));
+        }
+        // Three digits after the mark suggest thousands in an integer. A number in the other convention refutes the inference.
+        DecimalMark otherMark = decimalMark == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT;
+        return ((isInteger && text.indexOf(decimalMark.mark) >= 0) || !decimalMark.accepts(text)) && otherMark.accepts(text);
     }
 
     private String normalizeDate(String text) {

@@ -1,5 +1,7 @@
 package io.lockstep.cli.csv;
 
+import java.util.Set;
+import io.lockstep.sql.type.TypeKind;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.sql.SqlException;
@@ -25,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 /** Parses the fields of a row and checks the constraints that need no other row. Thread-safe. */
 final class RowConverter {
     private static final int FORMAT_SAMPLE_ROWS = 50_000;
+private static final Set<String> COMMON_NULL_MARKERS = Set.of("NULL", "null", "\\N");
 
     private final ColumnMapping mapping;
     private final Table table;
     private final RegionalFormat regionalFormat;
     private final ZoneId timeZone;
+private final boolean isNullMarkerDeclared;
     private final Map<String, Evaluator> checksByName = new LinkedHashMap<>();
 
     /** Completes {@code declaredFormat} from the first rows of {@code file}. */
@@ -38,6 +42,7 @@ final class RowConverter {
         this.mapping = mapping;
         this.table = mapping.table();
         this.timeZone = timeZone;
+this.isNullMarkerDeclared = file.format().getNullString() != null;
         this.regionalFormat = inferRegionalFormat(file, mapping, declaredFormat);
         for (CheckConstraint check : table.checks()) {
             if (Expressions.getReferencedColumns(check.condition()).stream()
@@ -107,8 +112,8 @@ final class RowConverter {
     private @Nullable Object convertField(@Nullable String text, TableColumn column, long lineNumber) {
         SqlType type = column.type();
         try {
-            if (text == null || (text.isBlank() && !type.isString())) {
-                checkArgument(!column.isNotNull(), "the field is empty, but the column is NOT NULL");
+            if (text == null || meansNull(text, type)) {
+                checkArgument(!column.isNotNull(), "the field is empty or null, but the column is NOT NULL");
                 return null;
             }
             checkArgument(text.indexOf('\0') < 0, "the field contains a NUL character, which text cannot store");
@@ -118,5 +123,15 @@ final class RowConverter {
             throw new IllegalArgumentException(
                     "line %d, column \"%s\": %s".formatted(lineNumber, column.name(), e.getMessage()), e);
         }
+    }
+
+    private boolean meansNull(String text, SqlType type) {
+        boolean mayBeMarker = !isNullMarkerDeclared && COMMON_NULL_MARKERS.contains(text);
+        checkArgument(
+                !mayBeMarker || !(type.isString() || type.is(TypeKind.BYTEA) || (type.is(TypeKind.JSONB) && text.equals("null"))),
+                "\"%s\" is ambiguous; pass --null '%s' if it stands for NULL, or --null '' if it is a value",
+                text,
+                text);
+        return mayBeMarker || (text.isBlank() && !type.isString());
     }
 }

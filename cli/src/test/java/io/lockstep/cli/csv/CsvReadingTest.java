@@ -72,6 +72,24 @@ class CsvReadingTest {
                 .hasMessageContainingAll("--decimal-mark", "--date-order", "rounded by a spreadsheet");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"25.000,a,12.50,", "\"25,000\",a,\"12,50\",", "1,a,\"12,5\",\n2,b,1.250,\n3,c,12.50,"})
+    void refusesNumbersThatTheInferredDecimalMarkMayMisread(String rows) {
+        assertThatThrownBy(() -> readRows(HEADER + rows)).hasMessageContainingAll("ambiguous", "--decimal-mark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NULL", "null", "\\N"})
+    void nullMarkerInATextColumnMustBeDeclared(String marker) throws IOException {
+        String content = HEADER + "1,@,@,\n2,\"@\",,".replace("@", marker);
+        assertThatThrownBy(() -> readRows(content)).hasMessageContainingAll("line 2, column \"name\"", "--null '" + marker);
+        assertThat(readRows(writeFile(content).withNullMarker(marker)))
+                .containsExactly("[1, null, null, null]", "[2, " + marker + ", null, null]");
+        assertThat(readRows(writeFile(HEADER + "1," + marker + ",,\n2,,,\n3,\"\",,").withNullMarker("")))
+                .containsExactly("[1, " + marker + ", null, null]", "[2, null, null, null]", "[3, , null, null]");
+        assertThat(readRows(HEADER + "\"25,000\",a,12.50," + marker)).containsExactly("[25000, a, 12.50, null]");
+    }
+
     @Test
     void reportsPhysicalLineAndColumn() {
         assertThatThrownBy(() -> readRows(HEADER + "1,\"two\nlines\",,\n2,b,n/a,\n1,c,,\n3,d\n4,e,,,extra"))
@@ -82,12 +100,16 @@ class CsvReadingTest {
                         "line 7: field 5");
     }
 
-    private List<String> readRows(String content) throws IOException {
-        CsvFile file = requireNonNull(CsvFile.findHeader(
+    private List<String> readRows(String content) throws IOException { return readRows(writeFile(content)); }
+
+private CsvFile writeFile(String content) throws IOException { return requireNonNull(CsvFile.findHeader(
                 Files.writeString(directory.resolve("items.csv"), content),
                 UTF_8,
                 name -> ColumnMapping.findColumn(TABLE, name) >= 0));
-        ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
+        }
+
+private static List<String> readRows(CsvFile file) throws IOException {
+ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
         RowConverter converter = new RowConverter(file, mapping, new RegionalFormat(null, null, false), ZoneOffset.UTC);
         new FileValidator(file, mapping, converter).validate(() -> {});
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {
