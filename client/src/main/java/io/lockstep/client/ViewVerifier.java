@@ -46,12 +46,11 @@ public final class ViewVerifier {
     private static List<String> listViews(DatabaseUrl url) throws SQLException {
         List<String> names = new ArrayList<>();
         try (Connection connection = url.connect();
-                Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery(
-                        "SELECT quote_ident(relname) FROM pg_class WHERE relkind = 'm' ORDER BY 1")) {
-            while (rows.next()) {
-                names.add(rows.getString(1));
-            }
+                Statement statement = connection.createStatement()) {
+            // A node that lags or is cut off would omit the newest views.
+            statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '120s'");
+            try (ResultSet rows = statement.executeQuery("SELECT quote_ident(relname) FROM pg_class WHERE relkind = 'm' ORDER BY 1")) {
+            while (rows.next()) { names.add(rows.getString(1)); } }
         }
         return names;
     }

@@ -1,5 +1,6 @@
 package io.lockstep.cli.backup;
 
+import io.lockstep.sql.SqlState;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.cli.backup.Manifest.DataFile;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** {@code lockstep backup}: copies every table in one read-only transaction, and so at one cut. */
+/** {@code lockstep backup}: copies the catalog and every table in one read-only transaction, and so at one cut. */
 @Command(
         name = "backup",
         description =
@@ -43,6 +44,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the required fields.
 public final class BackupCommand implements Callable<Integer> {
     private static final int DATA_FILE_BYTES = 16 << 20;
+private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
 
     @Mixin
     UrlOption source;
@@ -53,10 +55,12 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         try (Database database = Database.connect(source.parseUrl(), 0)) {
-            Catalog catalog = database.fetchCatalog();
+            Catalog catalog = beginSnapshot(database);
             checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
             createPrivateDirectory();
             List<DataFile> dataFiles = copyTables(database, catalog);
+Map<String, Long> sequenceValues = fetchSequenceValues(database);
+database.execute("COMMIT");
             if (!database.fetchCatalog().tables().stream()
                     .map(BackupCommand::identifyRevision)
                     .toList()
@@ -71,12 +75,28 @@ public final class BackupCommand implements Callable<Integer> {
                     Manifest.FORMAT_VERSION,
                     Instant.now().toString(),
                     catalogFile,
-                    dataFiles,
-                    fetchSequenceValues(database));
+                    dataFiles, sequenceValues);
             manifest.write(directory);
             System.out.println("Saved " + manifest.countRows() + " rows of "
                     + catalog.tables().size() + " tables in " + directory + ".");
             return 0;
+        }
+    }
+
+    /** Starts a transaction at a cut that covers every acknowledged change, and returns the catalog of that cut. */
+    private static Catalog beginSnapshot(Database database) throws SQLException {
+        for (int attempt = 1; ; attempt++) {
+            database.execute("BEGIN READ ONLY");
+            try {
+                return database.fetchCatalog();
+            } catch (SQLException e) {
+                if (attempt == MAX_SNAPSHOT_ATTEMPTS || !SqlState.SERIALIZATION_FAILURE.equals(e.getSQLState())) {
+                    throw e;
+                }
+                // The cut has uncommitted DDL. Outside a transaction, the same read waits until that has ended.
+                database.execute("ROLLBACK");
+                var _ = database.fetchCatalog();
+            }
         }
     }
 
@@ -93,8 +113,7 @@ public final class BackupCommand implements Callable<Integer> {
 
     private List<DataFile> copyTables(Database database, Catalog catalog) throws IOException, SQLException {
         List<DataFile> dataFiles = new ArrayList<>();
-        database.execute("SET lockstep.read_consistency = 'latest'");
-        database.execute("BEGIN READ ONLY");
+        
         try (RowProgress progress = new RowProgress("Saving", RowProgress.UNKNOWN_TOTAL)) {
             for (Table table : catalog.tables()) {
                 if (!table.hasPrimaryKey()) {
@@ -108,7 +127,6 @@ public final class BackupCommand implements Callable<Integer> {
                 }
             }
         }
-        database.execute("COMMIT");
         return dataFiles;
     }
 

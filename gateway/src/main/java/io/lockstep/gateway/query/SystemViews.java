@@ -102,30 +102,15 @@ public final class SystemViews {
         if (definition != null) {
             return definition.rows.apply(session);
         }
-        SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
-        CompletableFuture<List<Object[]>> rows = new CompletableFuture<>();
-        session.lane()
-                .loop()
-                .runBlocking(
-                        () -> requireNonNull(catalog.getRows(name), name), rows::complete, rows::completeExceptionally);
-        return rows;
+        CompletableFuture<Void> freshness = session.settings().readsLatest()
+                ? session.token().awaitCoverage(true).thenCompose(_ -> session.token().awaitNode())
+                : Futures.DONE;
+        return freshness.thenApply(_ -> requireNonNull(new SystemCatalog(session.transaction().getCatalog()).getRows(name), name));
     }
 
-    /** Encodes the catalog for import and backup. Only an administrator gets the users and their verifiers. */
     private static CompletableFuture<List<Object[]>> exportCatalog(Session session) {
-        Catalog catalog = session.transaction().getCatalog();
-        // A backup must not lack a table that a rollback then restores.
-        TableLock conflict = session.transaction()
-                .tableLocks()
-                .findConflict(session.lane().cluster().metadata().catalog(), lock -> lock.undo() != null);
-        if (conflict != null) {
-            return session.transaction().tableLocks().awaitRelease(conflict).thenCompose(_ -> exportCatalog(session));
-        }
-        List<User> users = session.hasPrivilege(Privilege.ADMIN) ? catalog.users() : List.of();
-        byte[] definition =
-                Codec.of(Catalog.class).encode(catalog.withUsers(users).withTableLocks(List.of()));
-        return CompletableFuture.completedFuture(
-                List.<Object[]>of(createRow(session.lane().cluster().metadata().clusterId(), definition)));
+        long clusterId = session.lane().cluster().metadata().clusterId();
+        return CatalogExport.encodeCatalog(session).thenApply(definition -> List.<Object[]>of(createRow(clusterId, definition)));
     }
 
     /** Lists the last value that any node has reserved, which an empty reservation reveals. */
