@@ -1,5 +1,6 @@
 package io.lockstep.pgwire;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -28,6 +29,10 @@ final class ScramExchange {
         this.user = user;
         this.verifier = verifier;
         this.random = random;
+    }
+
+    boolean usesVerifier(@Nullable ScramVerifier other) {
+        return other != null && other.encode().equals(verifier.encode());
     }
 
     boolean hasStarted() {

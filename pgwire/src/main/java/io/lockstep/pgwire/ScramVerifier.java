@@ -1,5 +1,6 @@
 package io.lockstep.pgwire;
 
+import io.lockstep.sql.SqlException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -24,7 +25,14 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
     private static final Pattern FORMAT = Pattern.compile(
             MECHANISM_NAME + "\\$([1-9]\\d{0,8}):" + BASE64_SALT + "\\$" + BASE64_KEY + ":" + BASE64_KEY);
 
+    /** PostgreSQL stores such a text as a hash. Taking it for the password would let whoever knows the hash log in. */
+    private static final Pattern PASSWORD_HASH = Pattern.compile("md5[0-9a-f]{32}|" + MECHANISM_NAME + "\\$.*", Pattern.DOTALL);
+
     public static ScramVerifier fromPassword(String password, RandomGenerator random) {
+        if (PASSWORD_HASH.matcher(password).matches()) {
+            throw SqlException.unsupported("a password hash other than a valid " + MECHANISM_NAME + " verifier")
+                    .withHint("Give the password itself, or set it with psql's \\password.");
+        }
         byte[] salt = new byte[SALT_BYTES];
         random.nextBytes(salt);
         byte[] saltedPassword = ScramFunctions.saltedPassword(

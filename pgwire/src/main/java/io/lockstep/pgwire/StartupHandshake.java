@@ -135,6 +135,11 @@ final class StartupHandshake {
         }
         if (current.hasStarted()) {
             String serverFinal = current.handleClientFinal(body.readString(body.remaining()));
+            String user = parameters.getOrDefault("user", "");
+            if (!current.usesVerifier(backend.findVerifier(user, connection.isLoopback()))) {
+                throw new SqlException(
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"" + user + "\" was changed during authentication");
+            }
             BackendMessages.writeAuthentication(output.writer(), AUTHENTICATION_SASL_FINAL, serverFinal);
             return Outcome.AUTHENTICATED;
         }

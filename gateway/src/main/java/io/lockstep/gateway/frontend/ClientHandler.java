@@ -1,5 +1,6 @@
 package io.lockstep.gateway.frontend;
 
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
@@ -63,6 +64,15 @@ final class ClientHandler implements FrontendHandler {
                 session.cancellation().cancel(CANCELLED);
             }
         });
+    }
+
+    /** Ends the session, and with it its statement and locks, if its user has been dropped. */
+    void terminateIfUserDropped() {
+        if ( !isDisconnected && !session.hasPrivilege(Privilege.READ)) {
+            connection.terminate(new SqlError(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    "terminating connection because user \"" + session.user() + "\" was dropped"));
+        }
     }
 
     /** Closes the connection as soon as it has no running request and no open transaction. Thread-safe. */

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.frontend;
 
+import java.util.List;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.lane.Lane;
@@ -29,6 +31,8 @@ public final class LaneBackend implements Backend {
     private final BufferPool buffers;
     private final DispatchQueue queue;
     private final StatementCache statements;
+private final Map<Integer, ClientHandler> handlersByProcessId = new LinkedHashMap<>();
+private long checkedCatalogVersion = -1;
 
     public LaneBackend(Lane lane, ClientRegistry clients, BufferPool buffers, StatementCache statements) {
         this.statements = statements;
@@ -36,6 +40,7 @@ public final class LaneBackend implements Backend {
         this.clients = clients;
         this.buffers = buffers;
         this.queue = new DispatchQueue(lane.loop());
+lane.cluster().addMetadataListener(lane.loop(), this::terminateSessionsOfDroppedUsers);
     }
 
     public ConnectionHandler accept(Connection connection) {
@@ -75,7 +80,11 @@ public final class LaneBackend implements Backend {
         int secretKey = secretRandom().nextInt();
         Session session = new Session(lane, connection, processId, requireNonNull(startupParameters.get("user")));
         session.parameters().initialize(startupParameters);
-        ClientHandler handler = new ClientHandler(session, statements, () -> clients.remove(processId));
+        ClientHandler handler = new ClientHandler(session, statements, () -> {
+clients.remove(processId);
+handlersByProcessId.remove(processId);
+});
+handlersByProcessId.put(processId, handler);
         clients.add(processId, secretKey, handler);
         session.parameters().reportChanges(session.output());
         BackendMessages.writeBackendKeyData(session.output(), processId, secretKey);
@@ -86,6 +95,14 @@ public final class LaneBackend implements Backend {
     @Override
     public void cancelStatement(int processId, int secretKey) {
         clients.cancelStatement(processId, secretKey);
+    }
+
+    private void terminateSessionsOfDroppedUsers() {
+        long catalogVersion = lane.cluster().metadata().catalog().version();
+        if (catalogVersion != checkedCatalogVersion) {
+            checkedCatalogVersion = catalogVersion;
+            List.copyOf(handlersByProcessId.values()).forEach(ClientHandler::terminateIfUserDropped);
+        }
     }
 
     private static ScramVerifier decodeVerifier(User user) {

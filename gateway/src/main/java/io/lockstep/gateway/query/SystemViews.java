@@ -105,7 +105,11 @@ public final class SystemViews {
         CompletableFuture<Void> freshness = session.settings().readsLatest()
                 ? session.token().awaitCoverage(true).thenCompose(_ -> session.token().awaitNode())
                 : Futures.DONE;
-        return freshness.thenApply(_ -> requireNonNull(new SystemCatalog(session.transaction().getCatalog()).getRows(name), name));
+        return freshness.thenCompose(_ -> {
+SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
+        CompletableFuture<List<Object[]>> rows = new CompletableFuture<>();
+        session.lane().loop().runBlocking(() -> requireNonNull(catalog.getRows(name), name), rows::complete, rows::completeExceptionally);
+        return rows; });
     }
 
     private static CompletableFuture<List<Object[]>> exportCatalog(Session session) {

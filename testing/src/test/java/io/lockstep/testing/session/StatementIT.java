@@ -1,5 +1,8 @@
 package io.lockstep.testing.session;
 
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.copy.PGCopyInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -153,9 +156,30 @@ class StatementIT extends TwoSessionFixture {
             ann.execute(bind("DELETE FROM accounts WHERE id = @"));
             ann.assertFails("42501", "DROP MATERIALIZED VIEW balances");
 
-            first.execute("DROP USER ann");
-            ann.assertFails("42501", "SELECT * FROM balances");
+            }
+    }
+
+    @Test
+    void droppingAUserEndsItsFeedsAndReleasesItsLocks() throws Exception {
+        first.execute("CREATE USER leaver PASSWORD 'right'", "GRANT write TO leaver");
+        try (SqlSession subscriber = connectAs("leaver", "right");
+                SqlSession lockOwner = connectAs("leaver", "right")) {
+            lockOwner.execute("SELECT pg_advisory_lock(42)", "BEGIN", bind("DELETE FROM accounts WHERE id = @"));
+            CopyOut feed = subscriber.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE accounts) TO STDOUT");
+            assertThat(feed.readFromCopy()).isNotNull();
+
+            first.execute("DROP USER leaver");
+            assertThatThrownBy(() -> new PGCopyInputStream(feed).readAllBytes()).hasCauseInstanceOf(SQLException.class);
+            first.execute("SELECT pg_advisory_lock(42)");
+            assertThat(first.query(bind("SELECT balance FROM accounts WHERE id = @ FOR UPDATE"))).isEqualTo("100");
+            assertThat(lockOwner.connection().isValid(0)).isFalse();
         }
+    }
+
+    @Test
+    void passwordHashNeverBecomesThePassword() {
+        first.assertFails("0A000", "CREATE USER migrated PASSWORD 'md5" + "0a".repeat(16) + "'", "password hash");
+        first.assertFails("0A000", "ALTER USER lockstep PASSWORD 'SCRAM-SHA-256$4096:truncated'", "password hash");
     }
 
     @Test
