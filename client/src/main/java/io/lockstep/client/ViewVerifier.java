@@ -49,8 +49,12 @@ public final class ViewVerifier {
                 Statement statement = connection.createStatement()) {
             // A node that lags or is cut off would omit the newest views.
             statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '120s'");
-            try (ResultSet rows = statement.executeQuery("SELECT quote_ident(relname) FROM pg_class WHERE relkind = 'm' ORDER BY 1")) {
-            while (rows.next()) { names.add(rows.getString(1)); } }
+            try (ResultSet rows = statement.executeQuery(
+                    "SELECT quote_ident(relname) FROM pg_class WHERE relkind = 'm' ORDER BY 1")) {
+                while (rows.next()) {
+                    names.add(rows.getString(1));
+                }
+            }
         }
         return names;
     }

@@ -27,7 +27,7 @@ class DatabaseUrlTest {
         DatabaseUrl url = DatabaseUrl.parse("postgres://app:p%40ss+word@a:1,[::1]:2,c/shop?sslmode=require\n");
         assertThat(url.hosts()).map(Object::toString).containsExactly("a:1", "[::1]:2", "c:5432");
         assertThat(List.of(url.user(), url.password(), url.database())).containsExactly("app", "p@ss+word", "shop");
-        assertThat(url.parameters()).isEqualTo(Map.of("sslmode", "require"));
+        assertThat(url.options().values()).containsEntry("sslmode", "require");
         assertThat(url.toString()).doesNotContain("word");
     }
 
@@ -36,5 +36,36 @@ class DatabaseUrlTest {
         assertThatThrownBy(() -> DatabaseUrl.parse("mysql://app:hunter2@host/shop"))
                 .hasMessageContaining("postgresql://")
                 .hasMessageNotContaining("hunter2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ssl_mode=require",
+                "sslmode=verify_full",
+                "gssencmode=require",
+                "sslcrl=list.pem",
+                "require_auth=gss"
+            })
+    void refusesAnOptionThatItWouldNotEnforce(String parameter) {
+        assertThatThrownBy(() -> DatabaseUrl.parse("postgresql://127.0.0.1/shop?" + parameter))
+                .hasMessageContaining(parameter.substring(0, parameter.indexOf('=')));
+    }
+
+    @Test
+    void environmentSuppliesWhatTheUrlLacks() {
+        Map<String, String> environment = Map.of(
+                "PGSSLMODE", "verify-full", "PGSSLROOTCERT", "roots.pem", "PGCHANNELBINDING", "disable", "PGPORT", "7");
+        DatabaseUrl url = DatabaseUrl.parse("postgresql://a,b:2/shop?channel_binding=require", environment);
+        assertThat(url.hosts()).map(Object::toString).containsExactly("a:7", "b:2");
+        assertThat(url.options().toJdbcProperties())
+                .isEqualTo(Map.of("sslmode", "verify-full", "sslrootcert", "roots.pem", "channelBinding", "require"));
+    }
+
+    @Test
+    void queryParametersOverrideTheAddress() {
+        assertThat(DatabaseUrl.parse("postgresql://a:1/shop?host=b&port=2").hosts())
+                .map(Object::toString)
+                .containsExactly("b:2");
     }
 }

@@ -1,23 +1,22 @@
 package io.lockstep.jdbc;
 
-import java.math.BigInteger;
-import java.util.Properties;
-import org.postgresql.jdbc.PgArray;
-import org.postgresql.util.PGobject;
-import java.lang.reflect.Array;
-import com.google.common.reflect.Reflection;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Primitives;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.Array;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.SQLException;
 import java.time.temporal.Temporal;
-import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
+import java.util.Properties;
 import java.util.UUID;
+import org.postgresql.jdbc.PgArray;
+import org.postgresql.util.PGobject;
 
 /** A JDBC call that can be repeated on the connection or statement of another node. */
 record Invocation(Method method, Object[] arguments) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
@@ -47,10 +46,8 @@ public final class LockstepDriver implements Driver {
                     "malformed URL: expected " + URL_PREFIX + "//host:port[,host:port]/database", "08001");
         }
         SharedState shared = SHARED_STATES.computeIfAbsent(
-                listSeeds(properties),
-                seeds -> new SharedState(new Topology(seeds), new SharedToken()));
-        SharedToken token =
-                sharesToken(properties) ? shared.token() : new SharedToken();
+                listSeeds(properties), seeds -> new SharedState(new Topology(seeds), new SharedToken()));
+        SharedToken token = sharesToken(properties) ? shared.token() : new SharedToken();
         return RoutingConnection.open(new NodeConnections(shared.topology(), properties, token), shared.topology());
     }
 

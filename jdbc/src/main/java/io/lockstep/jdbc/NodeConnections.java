@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.postgresql.PGProperty;
 import org.postgresql.core.BaseConnection;
@@ -131,7 +130,9 @@ final class NodeConnections {
     void applySetting(Invocation setter) throws SQLException {
         setter.applyTo(primary.connection);
         boolean isKeyed = setter.getName().equals("setClientInfo") && setter.arguments().length == 2;
-        settings.put(isKeyed ? List.of(setter.method(), setter.arguments()[0]) : List.of(setter.method()), setter.copyArguments());
+        settings.put(
+                isKeyed ? List.of(setter.method(), setter.arguments()[0]) : List.of(setter.method()),
+                setter.copyArguments());
         for (NodeConnection other : connections.values()) {
             if (!other.equals(primary)) {
                 setter.applyTo(other.connection);

@@ -34,7 +34,7 @@ final class RoutingConnection extends AbstractInvocationHandler {
             case "setAutoCommit" -> connections.setAutoCommit(Boolean.TRUE.equals(arguments[0]));
             case "unwrap" -> {
                 connections.changePinCount(1);
-connections.getPrimary().markExposed();
+                connections.getPrimary().markExposed();
                 return callPrimary(call);
             }
             default -> {

@@ -59,7 +59,9 @@ final class RoutingStatement extends AbstractInvocationHandler {
         base = recording.createOn(baseNode.connection);
         current = base;
         setPinned(!recording.isRepeatable() || recording.isUpdatable());
-if (recording.isUpdatable()) { baseNode.markExposed(); }
+        if (recording.isUpdatable()) {
+            baseNode.markExposed();
+        }
     }
 
     @Override
@@ -87,7 +89,7 @@ if (recording.isUpdatable()) { baseNode.markExposed(); }
         }
         if (name.equals("unwrap")) {
             isUnwrapped = true;
-baseNode.markExposed();
+            baseNode.markExposed();
         }
         Object result = call.applyTo(base);
         recordCall(call);
@@ -215,7 +217,7 @@ baseNode.markExposed();
                 detectSessionState(sql);
             }
             node.finishStatement();
-connections.sequences.collectValues(node);
+            connections.sequences.collectValues(node);
         }
     }
 

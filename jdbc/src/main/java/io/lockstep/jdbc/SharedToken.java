@@ -3,6 +3,7 @@ package io.lockstep.jdbc;
 import static java.util.Objects.requireNonNull;
 
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,11 +17,12 @@ final class SharedToken {
 
     /** Returns a token that covers every statement that has returned on any of the connections. */
     SessionToken collectCurrent() throws SQLException {
-        for (NodeConnection exposed : exposedConnections) {
+        for (Iterator<NodeConnection> connections = exposedConnections.iterator(); connections.hasNext(); ) {
+            NodeConnection exposed = connections.next();
             boolean isClosed = exposed.connection.isClosed();
             exposed.collectToken();
             if (isClosed) {
-                exposedConnections.remove(exposed);
+                connections.remove();
             }
         }
         return requireNonNull(token.get());

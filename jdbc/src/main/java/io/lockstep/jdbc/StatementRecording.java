@@ -1,19 +1,17 @@
 package io.lockstep.jdbc;
 
-import java.util.BitSet;
-import java.util.regex.Pattern;
-import java.io.InputStream;
-import java.io.Reader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that have configured a statement, from which it can be created again on any connection. */
@@ -47,14 +45,18 @@ final class StatementRecording {
 
     void record(Invocation call) throws SQLException {
         if (call.getName().equals("clearParameters")) {
-            parameters.clear(); unstableParameters.clear(); } else if (call.getName().equals("closeOnCompletion")) { closesOnCompletion = true; } else if (call.getName().equals("addBatch")) {
+            parameters.clear();
+            unstableParameters.clear();
+        } else if (call.getName().equals("closeOnCompletion")) {
+            closesOnCompletion = true;
+        } else if (call.getName().equals("addBatch")) {
             recordBatchRow(call);
         } else if (call.getName().endsWith("Batch")) {
             batchRows.clear();
             hasUnrecordedBatch = false;
         } else if (call.getName().startsWith("set") && call.method().getDeclaringClass() == PreparedStatement.class) {
             parameters.put((Integer) call.arguments()[0], call.copyArguments());
-unstableParameters.set((Integer) call.arguments()[0], !call.hasStableArguments());
+            unstableParameters.set((Integer) call.arguments()[0], !call.hasStableArguments());
         } else if (call.getName().startsWith("set")) {
             options.put(call.getName(), call);
         }
@@ -84,7 +86,9 @@ unstableParameters.set((Integer) call.arguments()[0], !call.hasStableArguments()
 
     /** Returns false if generated keys or result set options were requested, which apply to every part of the SQL. */
     boolean acceptsTokenPrefix() {
-        return creation.arguments().length == 1 && isRepeatable() && ACCESSES_ROWS.matcher(getSql()).lookingAt();
+        return creation.arguments().length == 1
+                && isRepeatable()
+                && ACCESSES_ROWS.matcher(getSql()).lookingAt();
     }
 
     Statement createOn(Connection connection) throws SQLException {
@@ -111,9 +115,8 @@ unstableParameters.set((Integer) call.arguments()[0], !call.hasStableArguments()
     }
 
     private void recordBatchRow(Invocation call) {
-        hasUnrecordedBatch |= call.arguments().length > 0
-                || batchRows.size() == MAX_BATCH_ROWS
-                || !unstableParameters.isEmpty();
+        hasUnrecordedBatch |=
+                call.arguments().length > 0 || batchRows.size() == MAX_BATCH_ROWS || !unstableParameters.isEmpty();
         if (!hasUnrecordedBatch) {
             batchRows.add(Map.copyOf(parameters));
         }

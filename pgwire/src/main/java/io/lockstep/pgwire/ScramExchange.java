@@ -1,6 +1,5 @@
 package io.lockstep.pgwire;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -10,6 +9,7 @@ import java.util.Base64;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The server side of one SCRAM-SHA-256 exchange, without channel binding. */
 final class ScramExchange {

@@ -1,11 +1,11 @@
 package io.lockstep.pgwire;
 
-import io.lockstep.sql.SqlException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import io.lockstep.sql.SqlException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.random.RandomGenerator;
@@ -26,7 +26,8 @@ public record ScramVerifier(int iterationCount, byte[] salt, byte[] storedKey, b
             MECHANISM_NAME + "\\$([1-9]\\d{0,8}):" + BASE64_SALT + "\\$" + BASE64_KEY + ":" + BASE64_KEY);
 
     /** PostgreSQL stores such a text as a hash. Taking it for the password would let whoever knows the hash log in. */
-    private static final Pattern PASSWORD_HASH = Pattern.compile("md5[0-9a-f]{32}|" + MECHANISM_NAME + "\\$.*", Pattern.DOTALL);
+    private static final Pattern PASSWORD_HASH =
+            Pattern.compile("md5[0-9a-f]{32}|" + MECHANISM_NAME + "\\$.*", Pattern.DOTALL);
 
     public static ScramVerifier fromPassword(String password, RandomGenerator random) {
         if (PASSWORD_HASH.matcher(password).matches()) {

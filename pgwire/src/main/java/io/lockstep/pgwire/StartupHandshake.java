@@ -138,7 +138,8 @@ final class StartupHandshake {
             String user = parameters.getOrDefault("user", "");
             if (!current.usesVerifier(backend.findVerifier(user, connection.isLoopback()))) {
                 throw new SqlException(
-                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "user \"" + user + "\" was changed during authentication");
+                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                        "user \"" + user + "\" was changed during authentication");
             }
             BackendMessages.writeAuthentication(output.writer(), AUTHENTICATION_SASL_FINAL, serverFinal);
             return Outcome.AUTHENTICATED;

@@ -117,9 +117,11 @@ public final class NodeProcess {
 
     private static @Nullable ClientEncryption selectEncryption(ProcessConfig config) throws IOException {
         if (config.clientTls() != null) {
-            return new ClientEncryption(config.clientTls(), true);
+            return new ClientEncryption(config.clientTls(), config.requiresClientTls());
         }
-        return config.listen().sql().getAddress().isLoopbackAddress() ? null : ClientEncryption.createOpportunistic();
+        return config.listen().sql().getAddress().isLoopbackAddress()
+                ? null
+                : new ClientEncryption(ClientEncryption.createSelfSignedContext(), config.requiresClientTls());
     }
 
     private static int chooseShardLaneCount(ProcessConfig config) {

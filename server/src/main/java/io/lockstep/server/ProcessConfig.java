@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loopCpus the CPU of each event loop, or none to leave that to the system
  * @param seeds the peer address of each seed, by node id
- * @param clientTls null if clients cannot use TLS
+ * @param clientTls null if the node has no certificate
+ * @param requiresClientTls whether clients beyond loopback must use TLS
  */
 public record ProcessConfig(
         NodeConfig node,
@@ -24,7 +25,8 @@ public record ProcessConfig(
         PeerSettings peers,
         Map<Integer, String> seeds,
         ListenAddresses listen,
-        @Nullable SslContext clientTls) {
+        @Nullable SslContext clientTls,
+        boolean requiresClientTls) {
     /** The sockets of a node. */
     public record ListenAddresses(InetSocketAddress sql, InetSocketAddress peer, InetSocketAddress http) {}
 }

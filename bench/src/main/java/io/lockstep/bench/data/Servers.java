@@ -36,9 +36,7 @@ public final class Servers {
                 }
             }
         }
-        return hosts.isEmpty()
-                ? url
-                : new DatabaseUrl(hosts, url.user(), url.password(), url.database(), url.parameters());
+        return hosts.isEmpty() ? url : url.withHosts(hosts);
     }
 
     public static long queryLong(Connection connection, String sql) throws SQLException {

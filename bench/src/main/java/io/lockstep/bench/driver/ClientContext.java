@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** What the connections of one client thread share. Other threads hand it work through {@code tasks}. */
 record ClientContext(DatabaseUrl url, Selector selector, Queue<Runnable> tasks, Consumer<String> violations) {
     ClientContext withHost(HostAndPort host) {
-        var hostUrl = new DatabaseUrl(List.of(host), url.user(), url.password(), url.database(), url.parameters());
+        var hostUrl = url.withHosts(List.of(host));
         return new ClientContext(hostUrl, selector, tasks, violations);
     }
 

@@ -9,12 +9,9 @@ import io.lockstep.client.DatabaseUrl;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
-import java.nio.channels.SocketChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class PipelinedConnection implements Closeable {
     private static final int PROTOCOL_VERSION = 3 << 16;
     private static final int BUFFER_BYTES = 96 << 10;
-    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
     private static final int AUTHENTICATION_OK = 0;
     private static final int SASL_START = 10;
     private static final int SASL_CONTINUE = 11;
     private static final int SASL_FINAL = 12;
 
-    private final SocketChannel channel = SocketChannel.open();
+    private final ClientSocket socket = new ClientSocket();
     private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES);
     private final ByteBuffer output = ByteBuffer.allocate(BUFFER_BYTES / 2);
     private final ResultRow row = new ResultRow(input.array());
@@ -65,7 +62,7 @@ public final class PipelinedConnection implements Closeable {
     }
 
     public SelectionKey register(Selector selector, Object attachment) throws IOException {
-        return channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, attachment);
+        return socket.register(selector, attachment);
     }
 
     /** Returns the session's token, or null if the server is not Lockstep. */
@@ -105,13 +102,14 @@ public final class PipelinedConnection implements Closeable {
 
     /** Writes buffered messages, and returns whether the socket took them all. */
     public boolean flush() throws IOException {
-        channel.write(output.flip());
-        return output.compact().position() == 0;
+        boolean isComplete = socket.write(output.flip());
+        output.compact();
+        return isComplete;
     }
 
     /** Reads once, and dispatches the complete messages. */
     public void receive(ResponseListener listener) throws IOException {
-        if (readInput() < 0) {
+        if (!socket.read(input)) {
             throw new EOFException("the server closed the connection");
         }
         input.flip();
@@ -126,20 +124,14 @@ public final class PipelinedConnection implements Closeable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
-    }
-
-    private int readInput() throws IOException {
-        // Only the socket's stream has a read timeout.
-        return channel.isBlocking()
-                ? Channels.newChannel(channel.socket().getInputStream()).read(input)
-                : channel.read(input);
+        socket.close();
     }
 
     private void startUp(DatabaseUrl url, HostAndPort host, List<String> statements) throws IOException {
-        channel.socket().connect(new InetSocketAddress(host.getHost(), host.getPort()), CONNECT_TIMEOUT_MILLIS);
-        channel.socket().setSoTimeout(CONNECT_TIMEOUT_MILLIS);
-        channel.socket().setTcpNoDelay(true);
+        if (url.options().requiresChannelBinding()) {
+            throw new IOException("the load generator does not support channel_binding=require");
+        }
+        socket.connect(host, url.options());
         output.putInt(0).putInt(PROTOCOL_VERSION);
         List.of("user", url.user(), "database", url.database(), "TimeZone", "UTC", "")
                 .forEach(this::putString);

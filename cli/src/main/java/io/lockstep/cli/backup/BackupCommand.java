@@ -1,6 +1,5 @@
 package io.lockstep.cli.backup;
 
-import io.lockstep.sql.SqlState;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.cli.backup.Manifest.DataFile;
@@ -11,6 +10,7 @@ import io.lockstep.client.UrlOption;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.system.DurableFiles;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import java.io.ByteArrayOutputStream;
@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the required fields.
 public final class BackupCommand implements Callable<Integer> {
     private static final int DATA_FILE_BYTES = 16 << 20;
-private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
+    private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
 
     @Mixin
     UrlOption source;
@@ -59,8 +59,8 @@ private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
             checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
             createPrivateDirectory();
             List<DataFile> dataFiles = copyTables(database, catalog);
-Map<String, Long> sequenceValues = fetchSequenceValues(database);
-database.execute("COMMIT");
+            Map<String, Long> sequenceValues = fetchSequenceValues(database);
+            database.execute("COMMIT");
             if (!database.fetchCatalog().tables().stream()
                     .map(BackupCommand::identifyRevision)
                     .toList()
@@ -72,10 +72,7 @@ database.execute("COMMIT");
             StoredFile catalogFile = StoredFile.write(
                     directory, "catalog.bin", Codec.of(Catalog.class).encode(catalog));
             Manifest manifest = new Manifest(
-                    Manifest.FORMAT_VERSION,
-                    Instant.now().toString(),
-                    catalogFile,
-                    dataFiles, sequenceValues);
+                    Manifest.FORMAT_VERSION, Instant.now().toString(), catalogFile, dataFiles, sequenceValues);
             manifest.write(directory);
             System.out.println("Saved " + manifest.countRows() + " rows of "
                     + catalog.tables().size() + " tables in " + directory + ".");
@@ -113,7 +110,7 @@ database.execute("COMMIT");
 
     private List<DataFile> copyTables(Database database, Catalog catalog) throws IOException, SQLException {
         List<DataFile> dataFiles = new ArrayList<>();
-        
+
         try (RowProgress progress = new RowProgress("Saving", RowProgress.UNKNOWN_TOTAL)) {
             for (Table table : catalog.tables()) {
                 if (!table.hasPrimaryKey()) {

@@ -64,7 +64,10 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--date-order", description = "dmy or mdy, if the file does not show which.")
     RegionalFormat.@Nullable DateOrder dateOrder;
 
-    @Option(names = "--null", paramLabel = "TEXT", description = "The unquoted text that stands for NULL, such as NULL or \\N.")
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            description = "The unquoted text that stands for NULL, such as NULL or \\N.")
     @Nullable
     String nullMarker;
 
@@ -91,7 +94,8 @@ public final class ImportCommand implements Callable<Integer> {
         checkArgument(Files.isRegularFile(path), "%s does not exist or is not a regular file", path);
         Table table = fetchTable();
         try {
-            CsvFile file = nullMarker == null ? inspectFile(table) : inspectFile(table).withNullMarker(nullMarker);
+            CsvFile file =
+                    nullMarker == null ? inspectFile(table) : inspectFile(table).withNullMarker(nullMarker);
             ColumnMapping mapping = ColumnMapping.match(table, file.header(), ignoresExtraColumns);
             mapping.listIgnoredNames(file.header())
                     .forEach(name ->
@@ -195,7 +199,7 @@ public final class ImportCommand implements Callable<Integer> {
                 + (decimalMark == null ? "" : " --decimal-mark " + decimalMark)
                 + (dateOrder == null ? "" : " --date-order " + dateOrder)
                 + (nullMarker == null ? "" : " --null '" + nullMarker + "'")
-+ (hasNoHeader ? " --no-header" : "");
+                + (hasNoHeader ? " --no-header" : "");
     }
 
     private String computeIdentity(Table table) throws IOException, SQLException {

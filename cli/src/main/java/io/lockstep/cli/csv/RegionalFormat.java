@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * depends on it is refused.
  */
 record RegionalFormat(
-        @Nullable DecimalMark decimalMark, @Nullable DateOrder dateOrder, boolean isSemicolonDelimited, boolean isDecimalMarkDeclared) {
+        @Nullable DecimalMark decimalMark,
+        @Nullable DateOrder dateOrder,
+        boolean isSemicolonDelimited,
+        boolean isDecimalMarkDeclared) {
     private static final int MONTH_COUNT = 12;
     private static final Pattern YEAR_LAST_DATE = Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4})\\b(.*)");
     private static final Pattern YEAR_FIRST_DATE = Pattern.compile("(\\d{4})[./](\\d{1,2})[./](\\d{1,2})\\b(.*)");
@@ -53,7 +56,8 @@ record RegionalFormat(
         }
     }
 
-    RegionalFormat(@Nullable DecimalMark declaredMark, @Nullable DateOrder declaredOrder, boolean isSemicolonDelimited) {
+    RegionalFormat(
+            @Nullable DecimalMark declaredMark, @Nullable DateOrder declaredOrder, boolean isSemicolonDelimited) {
         this(declaredMark, declaredOrder, isSemicolonDelimited, declaredMark != null);
     }
 
@@ -64,7 +68,9 @@ record RegionalFormat(
                 && DecimalMark.POINT.accepts(text) != DecimalMark.COMMA.accepts(text)) {
             return new RegionalFormat(
                     DecimalMark.POINT.accepts(text) ? DecimalMark.POINT : DecimalMark.COMMA,
-                    dateOrder, isSemicolonDelimited, false);
+                    dateOrder,
+                    isSemicolonDelimited,
+                    false);
         }
         Matcher date = YEAR_LAST_DATE.matcher(text);
         if (dateOrder == null && hasDate(type) && date.matches()) {
@@ -114,9 +120,11 @@ record RegionalFormat(
             return DecimalMark.COMMA.accepts(text)
                     && (text.contains(",") || (text.contains(".") && (isInteger || isSemicolonDelimited)));
         }
-        // Three digits after the mark suggest thousands in an integer. A number in the other convention refutes the inference.
+        // Three digits after the mark suggest thousands in an integer. A number in the other convention refutes the
+        // inference.
         DecimalMark otherMark = decimalMark == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT;
-        return ((isInteger && text.indexOf(decimalMark.mark) >= 0) || !decimalMark.accepts(text)) && otherMark.accepts(text);
+        return ((isInteger && text.indexOf(decimalMark.mark) >= 0) || !decimalMark.accepts(text))
+                && otherMark.accepts(text);
     }
 
     private String normalizeDate(String text) {

@@ -1,7 +1,5 @@
 package io.lockstep.cli.csv;
 
-import java.util.Set;
-import io.lockstep.sql.type.TypeKind;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.sql.SqlException;
@@ -14,6 +12,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.TypeKind;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Iterator;
@@ -21,19 +20,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the fields of a row and checks the constraints that need no other row. Thread-safe. */
 final class RowConverter {
     private static final int FORMAT_SAMPLE_ROWS = 50_000;
-private static final Set<String> COMMON_NULL_MARKERS = Set.of("NULL", "null", "\\N");
+    private static final Set<String> COMMON_NULL_MARKERS = Set.of("NULL", "null", "\\N");
 
     private final ColumnMapping mapping;
     private final Table table;
     private final RegionalFormat regionalFormat;
     private final ZoneId timeZone;
-private final boolean isNullMarkerDeclared;
+    private final boolean isNullMarkerDeclared;
     private final Map<String, Evaluator> checksByName = new LinkedHashMap<>();
 
     /** Completes {@code declaredFormat} from the first rows of {@code file}. */
@@ -42,7 +42,7 @@ private final boolean isNullMarkerDeclared;
         this.mapping = mapping;
         this.table = mapping.table();
         this.timeZone = timeZone;
-this.isNullMarkerDeclared = file.format().getNullString() != null;
+        this.isNullMarkerDeclared = file.format().getNullString() != null;
         this.regionalFormat = inferRegionalFormat(file, mapping, declaredFormat);
         for (CheckConstraint check : table.checks()) {
             if (Expressions.getReferencedColumns(check.condition()).stream()
@@ -128,7 +128,10 @@ this.isNullMarkerDeclared = file.format().getNullString() != null;
     private boolean meansNull(String text, SqlType type) {
         boolean mayBeMarker = !isNullMarkerDeclared && COMMON_NULL_MARKERS.contains(text);
         checkArgument(
-                !mayBeMarker || !(type.isString() || type.is(TypeKind.BYTEA) || (type.is(TypeKind.JSONB) && text.equals("null"))),
+                !mayBeMarker
+                        || !(type.isString()
+                                || type.is(TypeKind.BYTEA)
+                                || (type.is(TypeKind.JSONB) && text.equals("null"))),
                 "\"%s\" is ambiguous; pass --null '%s' if it stands for NULL, or --null '' if it is a value",
                 text,
                 text);

@@ -146,6 +146,13 @@ public final class NodeCommand implements Callable<Integer> {
     @Nullable
     File keyFile;
 
+    // Saves the CPU of encryption, and admits drivers that do not try TLS. Off by default, because the network can then
+    // read
+    // and change all data: turn it on where a tunnel or a service mesh encrypts the traffic
+    // (journal/client-encryption.md).
+    @Option(names = "--allow-plaintext-clients", description = "Accept SQL sessions without TLS from beyond loopback.")
+    boolean allowsPlaintextClients;
+
     @Option(
             names = "--peer-tls-on-loopback",
             description = "Encrypt peer traffic on loopback too, as it always is elsewhere.")
@@ -229,11 +236,20 @@ public final class NodeCommand implements Callable<Integer> {
         if (certificateFile == null && !listen.sql().getAddress().isLoopbackAddress()) {
             LoggerFactory.getLogger(NodeCommand.class)
                     .warn(
-                            "Clients can neither verify this node on {} nor be required to encrypt; give --tls-certificate and --tls-key",
+                            "Clients cannot verify the identity of this node on {}; give --tls-certificate and --tls-key",
                             listenHost);
         }
         return new ProcessConfig(
-                node, dataDirectory, loopCount, loopCpus, memory, peers, seeds, listen, loadClientTls());
+                node,
+                dataDirectory,
+                loopCount,
+                loopCpus,
+                memory,
+                peers,
+                seeds,
+                listen,
+                loadClientTls(),
+                !allowsPlaintextClients);
     }
 
     private String formatAddress(int port) {

@@ -82,10 +82,12 @@ class CsvReadingTest {
     @ValueSource(strings = {"NULL", "null", "\\N"})
     void nullMarkerInATextColumnMustBeDeclared(String marker) throws IOException {
         String content = HEADER + "1,@,@,\n2,\"@\",,".replace("@", marker);
-        assertThatThrownBy(() -> readRows(content)).hasMessageContainingAll("line 2, column \"name\"", "--null '" + marker);
+        assertThatThrownBy(() -> readRows(content))
+                .hasMessageContainingAll("line 2, column \"name\"", "--null '" + marker);
         assertThat(readRows(writeFile(content).withNullMarker(marker)))
                 .containsExactly("[1, null, null, null]", "[2, " + marker + ", null, null]");
-        assertThat(readRows(writeFile(HEADER + "1," + marker + ",,\n2,,,\n3,\"\",,").withNullMarker("")))
+        assertThat(readRows(
+                        writeFile(HEADER + "1," + marker + ",,\n2,,,\n3,\"\",,").withNullMarker("")))
                 .containsExactly("[1, " + marker + ", null, null]", "[2, null, null, null]", "[3, , null, null]");
         assertThat(readRows(HEADER + "\"25,000\",a,12.50," + marker)).containsExactly("[25000, a, 12.50, null]");
     }
@@ -100,16 +102,19 @@ class CsvReadingTest {
                         "line 7: field 5");
     }
 
-    private List<String> readRows(String content) throws IOException { return readRows(writeFile(content)); }
+    private List<String> readRows(String content) throws IOException {
+        return readRows(writeFile(content));
+    }
 
-private CsvFile writeFile(String content) throws IOException { return requireNonNull(CsvFile.findHeader(
+    private CsvFile writeFile(String content) throws IOException {
+        return requireNonNull(CsvFile.findHeader(
                 Files.writeString(directory.resolve("items.csv"), content),
                 UTF_8,
                 name -> ColumnMapping.findColumn(TABLE, name) >= 0));
-        }
+    }
 
-private static List<String> readRows(CsvFile file) throws IOException {
-ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
+    private static List<String> readRows(CsvFile file) throws IOException {
+        ColumnMapping mapping = ColumnMapping.match(TABLE, file.header(), false);
         RowConverter converter = new RowConverter(file, mapping, new RegionalFormat(null, null, false), ZoneOffset.UTC);
         new FileValidator(file, mapping, converter).validate(() -> {});
         try (Stream<CsvFile.Row> rows = file.readDataRows()) {

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.frontend;
 
-import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
@@ -20,6 +19,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ final class ClientHandler implements FrontendHandler {
 
     /** Ends the session, and with it its statement and locks, if its user has been dropped. */
     void terminateIfUserDropped() {
-        if ( !isDisconnected && !session.hasPrivilege(Privilege.READ)) {
+        if (!isDisconnected && !session.hasPrivilege(Privilege.READ)) {
             connection.terminate(new SqlError(
                     SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                     "terminating connection because user \"" + session.user() + "\" was dropped"));

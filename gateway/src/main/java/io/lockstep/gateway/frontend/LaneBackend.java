@@ -1,7 +1,5 @@
 package io.lockstep.gateway.frontend;
 
-import java.util.List;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.lane.Lane;
@@ -20,6 +18,8 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.User;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,8 @@ public final class LaneBackend implements Backend {
     private final BufferPool buffers;
     private final DispatchQueue queue;
     private final StatementCache statements;
-private final Map<Integer, ClientHandler> handlersByProcessId = new LinkedHashMap<>();
-private long checkedCatalogVersion = -1;
+    private final Map<Integer, ClientHandler> handlersByProcessId = new LinkedHashMap<>();
+    private long checkedCatalogVersion = -1;
 
     public LaneBackend(Lane lane, ClientRegistry clients, BufferPool buffers, StatementCache statements) {
         this.statements = statements;
@@ -40,7 +40,7 @@ private long checkedCatalogVersion = -1;
         this.clients = clients;
         this.buffers = buffers;
         this.queue = new DispatchQueue(lane.loop());
-lane.cluster().addMetadataListener(lane.loop(), this::terminateSessionsOfDroppedUsers);
+        lane.cluster().addMetadataListener(lane.loop(), this::terminateSessionsOfDroppedUsers);
     }
 
     public ConnectionHandler accept(Connection connection) {
@@ -81,10 +81,10 @@ lane.cluster().addMetadataListener(lane.loop(), this::terminateSessionsOfDropped
         Session session = new Session(lane, connection, processId, requireNonNull(startupParameters.get("user")));
         session.parameters().initialize(startupParameters);
         ClientHandler handler = new ClientHandler(session, statements, () -> {
-clients.remove(processId);
-handlersByProcessId.remove(processId);
-});
-handlersByProcessId.put(processId, handler);
+            clients.remove(processId);
+            handlersByProcessId.remove(processId);
+        });
+        handlersByProcessId.put(processId, handler);
         clients.add(processId, secretKey, handler);
         session.parameters().reportChanges(session.output());
         BackendMessages.writeBackendKeyData(session.output(), processId, secretKey);

@@ -20,15 +20,10 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlError;
-import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.InvalidDefinition;
-import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
-import io.lockstep.sql.catalog.TableLock;
-import io.lockstep.sql.catalog.User;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.DateTimes;
@@ -103,18 +98,27 @@ public final class SystemViews {
             return definition.rows.apply(session);
         }
         CompletableFuture<Void> freshness = session.settings().readsLatest()
-                ? session.token().awaitCoverage(true).thenCompose(_ -> session.token().awaitNode())
+                ? session.token()
+                        .awaitCoverage(true)
+                        .thenCompose(_ -> session.token().awaitNode())
                 : Futures.DONE;
         return freshness.thenCompose(_ -> {
-SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
-        CompletableFuture<List<Object[]>> rows = new CompletableFuture<>();
-        session.lane().loop().runBlocking(() -> requireNonNull(catalog.getRows(name), name), rows::complete, rows::completeExceptionally);
-        return rows; });
+            SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
+            CompletableFuture<List<Object[]>> rows = new CompletableFuture<>();
+            session.lane()
+                    .loop()
+                    .runBlocking(
+                            () -> requireNonNull(catalog.getRows(name), name),
+                            rows::complete,
+                            rows::completeExceptionally);
+            return rows;
+        });
     }
 
     private static CompletableFuture<List<Object[]>> exportCatalog(Session session) {
         long clusterId = session.lane().cluster().metadata().clusterId();
-        return CatalogExport.encodeCatalog(session).thenApply(definition -> List.<Object[]>of(createRow(clusterId, definition)));
+        return CatalogExport.encodeCatalog(session)
+                .thenApply(definition -> List.<Object[]>of(createRow(clusterId, definition)));
     }
 
     /** Lists the last value that any node has reserved, which an empty reservation reveals. */

@@ -12,6 +12,7 @@ import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
+import io.lockstep.client.ConnectionOptions;
 import io.lockstep.client.DatabaseUrl;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,8 +71,8 @@ final class ConsoleStatusHandler implements HttpHandler {
                 credentials.getFirst(),
                 credentials.getLast(),
                 "lockstep",
-                Map.of("socketTimeout", "15"));
-        try (Connection connection = url.connect()) {
+                new ConnectionOptions(Map.of()));
+        try (Connection connection = url.connect(0, Duration.ofSeconds(15))) {
             HttpService.respond(exchange, 200, "application/json", JSON.writeValueAsString(collectStatus(connection)));
         } catch (SQLException e) {
             boolean isAuthorizationError = Strings.nullToEmpty(e.getSQLState()).startsWith("28");

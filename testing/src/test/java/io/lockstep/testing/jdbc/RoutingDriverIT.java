@@ -1,24 +1,20 @@
 package io.lockstep.testing.jdbc;
 
-import java.sql.Array;
-import java.sql.Types;
-import org.postgresql.util.PGobject;
-import org.postgresql.util.PGInterval;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyManager;
-import java.io.StringReader;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.gateway.token.Token;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +26,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.util.PGInterval;
+import org.postgresql.util.PGobject;
 
 class RoutingDriverIT {
     private static final String READ = "SELECT total FROM totals WHERE account = ?";
@@ -89,10 +89,12 @@ class RoutingDriverIT {
 
     @Test
     void storesTheValueThatEachParameterHadWhenItWasSet() throws SQLException {
-        cluster.execute("CREATE TABLE documents (id bigint PRIMARY KEY, a jsonb, b jsonb, c int[], d text[], e interval)");
+        cluster.execute(
+                "CREATE TABLE documents (id bigint PRIMARY KEY, a jsonb, b jsonb, c int[], d text[], e interval)");
         try (Connection connection = connect("")) {
             for (long id = 0; id < 24; id++) {
-                try (PreparedStatement insert = connection.prepareStatement("INSERT INTO documents VALUES (?, ?, ?, ?, ?, ?)")) {
+                try (PreparedStatement insert =
+                        connection.prepareStatement("INSERT INTO documents VALUES (?, ?, ?, ?, ?, ?)")) {
                     insert.setLong(1, id);
                     var document = new PGobject();
                     document.setType("jsonb");
@@ -127,7 +129,7 @@ class RoutingDriverIT {
             reader.setAutoCommit(false);
             for (int count = 1; count <= 200; count++) {
                 addPayment(writer, 901);
-                Object unused = count % 2 == 0 ? reader.setSavepoint() : reader.getSchema();
+                var _ = count % 2 == 0 ? reader.setSavepoint() : reader.getSchema();
                 assertThat(queryLong(reader, READ, 901L)).isEqualTo(count);
                 reader.commit();
             }
@@ -140,7 +142,8 @@ class RoutingDriverIT {
                 Connection reader = connect("")) {
             CopyManager copier = writer.unwrap(PGConnection.class).getCopyAPI();
             for (int count = 1; count <= 100; count++) {
-                copier.copyIn("COPY payments FROM STDIN", new StringReader(PAYMENT_IDS.incrementAndGet() + "\t902\t1\n"));
+                copier.copyIn(
+                        "COPY payments FROM STDIN", new StringReader(PAYMENT_IDS.incrementAndGet() + "\t902\t1\n"));
                 assertThat(queryLong(reader, READ, 902L)).isEqualTo(count);
             }
         }

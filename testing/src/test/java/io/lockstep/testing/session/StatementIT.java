@@ -1,8 +1,5 @@
 package io.lockstep.testing.session;
 
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
-import org.postgresql.copy.PGCopyInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +12,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.copy.PGCopyInputStream;
 
 class StatementIT extends TwoSessionFixture {
     @Test
@@ -155,8 +155,7 @@ class StatementIT extends TwoSessionFixture {
             first.execute("GRANT write TO ann");
             ann.execute(bind("DELETE FROM accounts WHERE id = @"));
             ann.assertFails("42501", "DROP MATERIALIZED VIEW balances");
-
-            }
+        }
     }
 
     @Test
@@ -165,13 +164,18 @@ class StatementIT extends TwoSessionFixture {
         try (SqlSession subscriber = connectAs("leaver", "right");
                 SqlSession lockOwner = connectAs("leaver", "right")) {
             lockOwner.execute("SELECT pg_advisory_lock(42)", "BEGIN", bind("DELETE FROM accounts WHERE id = @"));
-            CopyOut feed = subscriber.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE accounts) TO STDOUT");
+            CopyOut feed = subscriber
+                    .connection()
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SUBSCRIBE accounts) TO STDOUT");
             assertThat(feed.readFromCopy()).isNotNull();
 
             first.execute("DROP USER leaver");
             assertThatThrownBy(() -> new PGCopyInputStream(feed).readAllBytes()).hasCauseInstanceOf(SQLException.class);
             first.execute("SELECT pg_advisory_lock(42)");
-            assertThat(first.query(bind("SELECT balance FROM accounts WHERE id = @ FOR UPDATE"))).isEqualTo("100");
+            assertThat(first.query(bind("SELECT balance FROM accounts WHERE id = @ FOR UPDATE")))
+                    .isEqualTo("100");
             assertThat(lockOwner.connection().isValid(0)).isFalse();
         }
     }

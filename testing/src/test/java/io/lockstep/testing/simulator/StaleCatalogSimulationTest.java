@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class StaleCatalogSimulationTest {
     private final SimulationLogFilter logFilter = SimulationLogFilter.install();
     private final Simulation simulation = new Simulation(1);
-    private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, new ClusterSettings(3, 3, 1, 0, 1, 2, 300));
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(simulation, 3, new ClusterSettings(3, 3, 1, 0, 1, 2, 300));
 
     @BeforeEach
     void createTableWhileNodeTwoIsCutOff() {
@@ -38,7 +39,8 @@ class StaleCatalogSimulationTest {
         SqlClient.Response response =
                 cluster.executeAndWait(2, "BEGIN READ ONLY", "SELECT encode(definition, 'hex') FROM lockstep.catalog");
         byte[] definition = HexFormat.of().parseHex(response.results().getLast().getFirst());
-        assertThat(Codec.of(Catalog.class).decode(definition).findTable("events")).isNotNull();
+        assertThat(Codec.of(Catalog.class).decode(definition).findTable("events"))
+                .isNotNull();
     }
 
     @Test

@@ -14,8 +14,8 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
  * @param isRequired whether clients beyond loopback must use it
  */
 public record ClientEncryption(SslContext context, boolean isRequired) {
-    /** Offers a new self-signed certificate. PostgreSQL drivers accept that by default, which stops eavesdropping. */
-    public static ClientEncryption createOpportunistic() throws IOException {
+    /** Returns a context with a new certificate. PostgreSQL drivers accept that by default, which stops eavesdropping. */
+    public static SslContext createSelfSignedContext() throws IOException {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(256);
@@ -24,8 +24,7 @@ public record ClientEncryption(SslContext context, boolean isRequired) {
                     SubjectPublicKeyInfo.getInstance(keys.getPublic().getEncoded()),
                     keys.getPrivate(),
                     "SHA256withECDSA");
-            return new ClientEncryption(
-                    SslContextBuilder.forServer(keys.getPrivate(), certificate).build(), false);
+            return SslContextBuilder.forServer(keys.getPrivate(), certificate).build();
         } catch (GeneralSecurityException e) {
             throw new IOException("cannot create a self-signed certificate", e);
         }

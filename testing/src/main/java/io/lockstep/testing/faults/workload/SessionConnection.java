@@ -8,9 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -104,12 +102,8 @@ final class SessionConnection implements AutoCloseable {
         if (connection == null) {
             DatabaseUrl url = recording.url();
             // As a parameter, the timeout also covers the login, during which a node may lose power.
-            Map<String, String> parameters = new HashMap<>(url.parameters());
-            parameters.put("socketTimeout", Long.toString(socketTimeout.toSeconds()));
             // With a single host the driver cannot fail over, so the history names the node that answered.
-            connection = new DatabaseUrl(
-                            List.of(url.getHost(hostIndex)), url.user(), url.password(), url.database(), parameters)
-                    .connect();
+            connection = url.withHosts(List.of(url.getHost(hostIndex))).connect(0, socketTimeout);
         }
         if (!hasSentSettings) {
             queryStrings(

@@ -1,0 +1,22 @@
+# Failed fsyncs, damaged files and full disks
+
+**A failed fsync.** The node exits, which is right. But its next start read the last frame from the page cache, synced, and went on.
+Linux marks the pages of a failed writeback clean, so that sync wrote nothing, and the frame became a hole in the log at the next reboot.
+The simulator had missed this because its disk kept those sectors dirty. It now drops them, and with that change alone a log of six
+entries came back with one. Replay now rewrites the last frame from the bytes that it verified. Only one frame is ever unsynced, so this costs
+one write. Reading with `O_DIRECT` would also work, but not on every file system.
+
+**Damaged files.** Only RocksDB's `Corruption` status replaced a store. A missing `MANIFEST` is an `IOError`, so the node never started
+again. Treating every failure to open as corruption was rejected: a full disk or a descriptor limit on all nodes would then supersede all
+copies at once. Only a missing, unreadable or undecodable file counts. The `identity` file had no checksum, and one flipped bit turns
+"node 2" into "node 3", which cannot be told from a wrong mount. A second copy with a checksum now decides.
+
+**A full disk.** RocksDB keeps its memtables after `ENOSPC` and resumes when space returns, so a write or flush can wait.
+
+| Attempt | Result |
+| --- | --- |
+| Repeat the failed flush every 250 ms | No resumption in 10 minutes with free space. Its log showed a new failing flush job each second; RocksDB apparently waits for its background jobs to end before it resumes |
+| Poll with an empty write, then repeat the flush | Resumes. Chosen |
+
+RocksDB may queue such a flush by itself, and its Java binding has no `Resume`. So a store that has not resumed after two minutes with free
+space still ends the node.
