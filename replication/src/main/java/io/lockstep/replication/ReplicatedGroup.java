@@ -93,7 +93,7 @@ public interface ReplicatedGroup {
 
     /**
      * Hands leadership to the voter {@code nodeId}, after {@link StateMachine#prepareLeadershipTransfer}. Returns false
-     * unless this replica leads, no transfer is running, and that voter is responsive and has caught up.
+     * unless this replica leads, no transfer is running, the state machine allows one, and that voter is responsive and has caught up.
      */
     boolean transferLeadership(int nodeId);
 

@@ -23,6 +23,14 @@ public interface StateMachine {
     void onLeadershipLost();
 
     /**
+     * Returns false to postpone a planned change of leader. It is asked before and after {@link #prepareLeadershipTransfer},
+     * unless the node is stopping.
+     */
+    default boolean allowsLeadershipTransfer() {
+        return true;
+    }
+
+    /**
      * Finishes the work that a planned change of leader would abort. {@code onPrepared} must run exactly once and soon,
      * even if the leadership ends first. It may run within the call.
      */

@@ -156,6 +156,11 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public boolean allowsLeadershipTransfer() {
+        return leader == null || leader.canDrainTransactions();
+    }
+
+    @Override
     public void prepareLeadershipTransfer(Runnable onPrepared) {
         if (leader == null) {
             onPrepared.run();

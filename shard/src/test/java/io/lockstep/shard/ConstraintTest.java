@@ -129,8 +129,7 @@ class ConstraintTest {
         for (long lastId = 201; lastId < 2000; lastId += 200) {
             ParameterBatch batch = new ParameterBatch();
             LongStream.rangeClosed(1, lastId).forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
-            ShardResult result = cluster.await(callback ->
-                    cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
+            ShardResult result = cluster.await(callback -> cluster.submitBatch(insert, batch, callback));
             assertThat(result.statements().getFirst().rowCount()).isEqualTo(200);
             cluster.simulation.runFor(Duration.ofSeconds(3));
         }
@@ -149,8 +148,7 @@ class ConstraintTest {
         ParameterBatch batch = new ParameterBatch();
         LongStream.rangeClosed(2, 1000).forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
         ShardPlan insert = cluster.prepare("INSERT INTO orders VALUES (1, $1)").plan();
-        cluster.<ShardResult>await(
-                callback -> cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
+        cluster.<ShardResult>await(callback -> cluster.submitBatch(insert, batch, callback));
         cluster.simulation.runFor(Duration.ofSeconds(2));
         assertThat(cluster.commit(1, "DELETE FROM orders WHERE customer = 1 AND id % 2 = 0")
                         .statements()
@@ -163,8 +161,7 @@ class ConstraintTest {
         assertThat(cluster.query(1, "SELECT id FROM orders WHERE customer = 1 ORDER BY code, id DESC LIMIT 2 OFFSET 1"))
                 .containsExactly("[999]", "[997]");
         cluster.commit(1, "DELETE FROM orders WHERE customer = 1", "DELETE FROM customers WHERE id = 1");
-        ShardResult orphans = cluster.await(
-                callback -> cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
+        ShardResult orphans = cluster.await(callback -> cluster.submitBatch(insert, batch, callback));
         assertThat(orphans.error().sqlState()).isEqualTo("23503");
     }
 }

@@ -18,13 +18,14 @@ import org.junit.jupiter.api.Test;
 class InteractiveTransactionTest {
     private static final byte[] KEY = KeyCodec.encodeValue(1L);
     private static final String INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1 RETURNING total";
+    private static final StatementOptions LOCK_TIMEOUT_OPTIONS = new StatementOptions(0, null, 5000, 1000);
     private static final String SELECT = "SELECT total FROM counters WHERE id = 1";
 
     private final ShardCluster cluster = new ShardCluster(
             2,
             "CREATE TABLE counters (id bigint PRIMARY KEY, total bigint)",
             "CREATE TABLE history (id bigint PRIMARY KEY)");
-    private final ShardTransaction transaction = cluster.client.begin(KEY);
+    private final ShardTransaction transaction = cluster.client.begin(List.of(KEY), () -> true);
 
     @BeforeEach
     void beginTransaction() {
@@ -55,36 +56,78 @@ class InteractiveTransactionTest {
 
     @Test
     void releasesLockOnRollback() {
-        assertThat(incrementWithLockTimeout().error().sqlState()).isEqualTo("55P03");
+        assertThat(commitWithLockTimeout(INCREMENT).error().sqlState()).isEqualTo("55P03");
         transaction.rollback();
-        assertThat(ShardCluster.formatRows(incrementWithLockTimeout())).containsExactly("[1]");
+        assertThat(ShardCluster.formatRows(commitWithLockTimeout(INCREMENT))).containsExactly("[1]");
     }
 
     @Test
-    void abortsIdleTransactionOnlyIfAnotherWaits() {
-        cluster.simulation.runFor(Duration.ofSeconds(30));
-        assertThat(execute(INCREMENT).error()).isNull();
-        assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[1]");
-        assertThat(commit().error().sqlState()).isEqualTo("40001");
-    }
+    void idleTransactionKeepsItsLockAndWaitersKeepTheirOrder() {
+        List<String> totals = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            String prefix = "waiter " + index;
+            cluster.submitTransaction(
+                    KEY,
+                    cluster.prepareAll(INCREMENT),
+                    OPTIONS,
+                    result -> totals.add(prefix + ShardCluster.formatRows(result)));
+            cluster.simulation.runFor(Duration.ofMillis(250));
+        }
+        cluster.simulation.runFor(Duration.ofMinutes(11));
 
-    @Test
-    void idleTransactionSurvivesAWaiterOnUnrelatedTables() {
-        cluster.commit(1, "INSERT INTO history VALUES (1)");
-
-        assertThat(ShardCluster.formatRows(execute(INCREMENT))).containsExactly("[2]");
-        assertThat(incrementWithLockTimeout().error().sqlState()).isEqualTo("55P03");
+        assertThat(totals).isEmpty();
         assertThat(commit().committed()).isTrue();
-        assertThat(cluster.query(1, SELECT)).containsExactly("[2]");
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(totals).containsExactly("waiter 0[[2]]", "waiter 1[[3]]", "waiter 2[[4]]");
     }
 
     @Test
-    void suspendedTransactionFailsAfterAWriteToItsTable() {
-        cluster.commit(1, "INSERT INTO history VALUES (1)");
-        cluster.commit(1, "UPDATE counters SET total = 10 WHERE id = 1");
+    void unrelatedTableIsLockedOnlyOnceTheTransactionReadsIt() {
+        assertThat(commitWithLockTimeout("INSERT INTO history VALUES (1)").error())
+                .isNull();
 
-        assertThat(commit().error().sqlState()).isEqualTo("40001");
-        assertThat(cluster.query(1, SELECT)).containsExactly("[10]");
+        assertThat(ShardCluster.formatRows(execute("SELECT id FROM history WHERE id = 1")))
+                .containsExactly("[1]");
+
+        assertThat(commitWithLockTimeout("DELETE FROM history WHERE id = 1")
+                        .error()
+                        .sqlState())
+                .isEqualTo("55P03");
+    }
+
+    @Test
+    void lockCoversTablesThatForeignKeysOnTheShardKeyConnect() {
+        cluster.applyDdl("ALTER TABLE history ADD FOREIGN KEY (id) REFERENCES counters");
+        cluster.applyDdl("CREATE TABLE notes (id bigint PRIMARY KEY REFERENCES history)");
+        cluster.applyDdl("CREATE TABLE links (id bigint PRIMARY KEY, counter_id bigint REFERENCES counters)");
+
+        assertThat(commitWithLockTimeout("DELETE FROM notes WHERE id = 1")
+                        .error()
+                        .sqlState())
+                .isEqualTo("55P03");
+        assertThat(commitWithLockTimeout("INSERT INTO links VALUES (1, NULL)").error())
+                .isNull();
+    }
+
+    @Test
+    void lockTimeoutOnAFurtherTableKeepsTheEarlierLock() {
+        ShardTransaction other = cluster.client.begin(List.of(KEY), () -> true);
+        List<ShardStatement> insertion = cluster.prepareAll("INSERT INTO history VALUES (1)");
+        cluster.<ShardResult>await(callback -> other.execute(insertion, OPTIONS, callback));
+
+        ShardResult result = cluster.await(callback -> transaction.execute(insertion, LOCK_TIMEOUT_OPTIONS, callback));
+
+        assertThat(result.error().sqlState()).isEqualTo("55P03");
+        assertThat(commitWithLockTimeout(INCREMENT).error().sqlState()).isEqualTo("55P03");
+        assertThat(commit().committed()).isTrue();
+    }
+
+    @Test
+    void schemaConflictKeepsTheLockUntilTheRollback() {
+        cluster.applyDdl("ALTER TABLE counters ADD note text");
+
+        assertThat(execute(INCREMENT).error()).isEqualTo(ShardResult.SCHEMA_CHANGED);
+        assertThat(commitWithLockTimeout(INCREMENT).error().sqlState()).isEqualTo("55P03");
     }
 
     @Test
@@ -116,6 +159,7 @@ class InteractiveTransactionTest {
         List<ShardStatement> stale = cluster.prepareAll(INCREMENT);
         cluster.applyDdl("ALTER TABLE counters ADD CHECK (total < 1)");
         assertThat(commit().error().sqlState()).isEqualTo("40001");
+        transaction.rollback();
         assertThat(cluster.<ShardResult>await(callback -> cluster.submitTransaction(KEY, stale, OPTIONS, callback))
                         .isStalePlan())
                 .isTrue();
@@ -133,9 +177,9 @@ class InteractiveTransactionTest {
         assertThat(commit().committed()).isTrue();
     }
 
-    private ShardResult incrementWithLockTimeout() {
-        return cluster.await(callback -> cluster.submitTransaction(
-                KEY, cluster.prepareAll(INCREMENT), new StatementOptions(0, null, 5000, 100), callback));
+    private ShardResult commitWithLockTimeout(String sql) {
+        return cluster.await(
+                callback -> cluster.submitTransaction(KEY, cluster.prepareAll(sql), LOCK_TIMEOUT_OPTIONS, callback));
     }
 
     private ShardResult execute(String... statements) {

@@ -55,8 +55,7 @@ class ScanPinTest {
         LongStream.range(firstId, firstId + rowCount)
                 .forEach(id -> batch.add(KeyCodec.encodeValue(1L), new Object[] {id}));
         ShardPlan insert = cluster.prepare("INSERT INTO items VALUES (1, $1)").plan();
-        ShardResult result = cluster.await(
-                callback -> cluster.client.executeBatch(insert, new Object[0], batch, ShardCluster.OPTIONS, callback));
+        ShardResult result = cluster.await(callback -> cluster.submitBatch(insert, batch, callback));
         assertThat(result.committed()).isTrue();
         cluster.simulation.runFor(Duration.ofMillis(300));
     }

@@ -12,6 +12,7 @@ import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardMessage;
@@ -161,11 +162,19 @@ final class ShardCluster {
             List<ShardStatement> statements,
             StatementOptions options,
             Consumer<ShardResult> callback) {
-        ShardTransaction transaction = client.begin(shardKey);
+        ShardTransaction transaction = client.begin(List.of(shardKey), () -> true);
         transaction.commit(statements, options, result -> {
             transaction.rollback();
             callback.accept(result);
         });
+    }
+
+    void submitBatch(ShardPlan plan, ParameterBatch batch, Consumer<ShardResult> callback) {
+        client.begin(batch.listShardKeys(), () -> true)
+                .commit(
+                        List.of(new ShardStatement(plan, new Object[0], batch.toPackedRows(), false)),
+                        OPTIONS,
+                        callback);
     }
 
     ShardResult commit(long shardKey, String... statements) {

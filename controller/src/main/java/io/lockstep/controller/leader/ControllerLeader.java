@@ -59,6 +59,7 @@ public final class ControllerLeader {
     private final CommandResponses responses;
     private final FreshCutRounds freshCuts;
     private final StatusQueries queries;
+    private final DeadlockDetector deadlocks;
 
     /** Takes over {@code committed}, which includes the whole log. {@code log} proposes an entry. */
     public ControllerLeader(
@@ -95,6 +96,7 @@ public final class ControllerLeader {
         responses = new CommandResponses(draft, nodes);
         freshCuts = new FreshCutRounds(rpc, draft);
         queries = new StatusQueries(committed, nodes);
+        deadlocks = new DeadlockDetector(endpoint.loop());
         announceLeadership();
         draft.schedule(TICK_NANOS, this::tick);
         draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
@@ -118,6 +120,7 @@ public final class ControllerLeader {
             case ControllerMessage.FetchFreshCut(UUID requestId) -> freshCuts.addRequest(requestId, responder);
             case ControllerMessage.FetchCuts(long firstNumber, int maxCount) ->
                 responder.accept(queries.fetchCuts(firstNumber, maxCount));
+            case ControllerMessage.ReportLockWait report -> responder.accept(deadlocks.handleReport(report));
             case ControllerMessage.FetchStatus _ -> responder.accept(queries.fetchStatus());
             default ->
                 LOG.warn("Ignoring unexpected {} from {}", request.getClass().getName(), sender);
@@ -174,6 +177,7 @@ public final class ControllerLeader {
         slowNodes.updateNodes(MAINTENANCE_INTERVAL_NANOS);
         groups.updatePlacement();
         sessions.releaseOrphans();
+        deadlocks.removeExpiredWaits();
         tentativeChanges.revertOrphans();
         tentativeChanges.releaseOrphanedTableLocks();
         supervisor.superviseDataflows();

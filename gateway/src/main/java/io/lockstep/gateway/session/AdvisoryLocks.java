@@ -6,6 +6,7 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The cluster-wide advisory locks of one session. The controller records the owners; this class counts reentries. */
 public final class AdvisoryLocks {
@@ -64,7 +66,7 @@ public final class AdvisoryLocks {
     public CompletableFuture<Void> lock(String key, boolean isTransactionScoped) {
         long startNanos = session.lane().loop().nowNanos();
         long timeoutNanos = session.settings().lockTimeoutNanos();
-        return tryLock(key, isTransactionScoped)
+        CompletableFuture<Void> acquisition = tryLock(key, isTransactionScoped)
                 .thenCompose(_ -> Futures.repeatWhile(() -> !isHeld(key), () -> {
                     if (timeoutNanos > 0 && session.lane().loop().nowNanos() - startNanos >= timeoutNanos) {
                         throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
@@ -73,6 +75,7 @@ public final class AdvisoryLocks {
                             .thenCompose(_ -> tryLock(key, isTransactionScoped))
                             .thenAccept(_ -> {});
                 }));
+        return LockWaitReporter.reportUntil(session, new LockId.Advisory(key), acquisition);
     }
 
     /** Undoes one session-level acquisition, and returns whether there was one. */
@@ -92,6 +95,11 @@ public final class AdvisoryLocks {
         return transactionLocks.isEmpty()
                 ? Futures.DONE
                 : releaseAll(transactionLocks).thenAccept(_ -> {});
+    }
+
+    Stream<LockId> streamHeldLocks() {
+        return Stream.concat(sessionLocks.elementSet().stream(), transactionLocks.stream())
+                .map(LockId.Advisory::new);
     }
 
     private CompletableFuture<?> releaseAll(Set<String> keys) {

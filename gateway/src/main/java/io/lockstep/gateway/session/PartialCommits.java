@@ -14,6 +14,7 @@ public final class PartialCommits {
     /** These codes promise that nothing was written, and clients retry on them. */
     private static final ImmutableSet<String> NOTHING_WRITTEN = ImmutableSet.of(
             SqlState.SERIALIZATION_FAILURE,
+            SqlState.DEADLOCK_DETECTED,
             SqlState.INSUFFICIENT_RESOURCES,
             SqlState.CANNOT_CONNECT_NOW,
             SqlState.LOCK_NOT_AVAILABLE);

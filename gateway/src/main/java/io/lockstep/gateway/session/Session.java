@@ -11,6 +11,7 @@ import io.lockstep.gateway.settings.Settings;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.Cancellable;
@@ -30,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client session, apart from its prepared statements and portals. It lives on one event loop. */
@@ -114,6 +116,12 @@ public final class Session {
             advisoryLocks = new AdvisoryLocks(this);
         }
         return advisoryLocks;
+    }
+
+    Stream<LockId> streamHeldLocks() {
+        return Stream.concat(
+                transaction.streamHeldLocks(),
+                advisoryLocks == null ? Stream.empty() : advisoryLocks.streamHeldLocks());
     }
 
     CompletableFuture<Void> releaseTransactionLocks() {

@@ -19,6 +19,7 @@ public final class ShardCall {
     private final @Nullable Replanner replanner;
     private ShardStatement statement;
     private long catalogVersion;
+    private long queuePosition;
     private @Nullable StatementResult result;
 
     private ShardCall(ShardStatement statement, long catalogVersion, @Nullable Replanner replanner) {
@@ -49,6 +50,15 @@ public final class ShardCall {
 
     boolean isWrite() {
         return replanner != null;
+    }
+
+    /** Returns the number of calls that the transaction queued before this one. */
+    long queuePosition() {
+        return queuePosition;
+    }
+
+    void setQueuePosition(long position) {
+        queuePosition = position;
     }
 
     void setResult(StatementResult value) {

@@ -3,8 +3,8 @@ package io.lockstep.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation;
-import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,15 +32,18 @@ import org.jspecify.annotations.Nullable;
  * as late as possible, so that a pipelined transaction reaches its shard as one request. There is more than one key
  * only under {@code per_key} atomicity.
  */
-final class ShardTransactions {
+final class ShardTransactions implements ShardTransaction.LockWaitListener, LockWaitReporter.Wait {
     private static final int MAX_KEY_COUNT = 10_000;
     private static final int MAX_CONCURRENT_REQUESTS = 256;
     private static final int FULL_CALL_COUNT = 1024;
     private static final long FULL_BYTES = 1 << 20;
 
+    /** Up to this many keys are locked one after another, so that applications can avoid deadlocks by their order. */
+    private static final int MAX_ORDERED_KEY_COUNT = 64;
+
     /** The transaction on the shard of one key. */
     private static final class Participant {
-        final int shardId;
+
         final ShardTransaction transaction;
         final List<ShardCall> unsentCalls = new ArrayList<>(4);
         boolean isLocked;
@@ -51,20 +55,27 @@ final class ShardTransactions {
         @Nullable
         SqlError error;
 
-        Participant(ShardClient client, byte[] shardKey) {
-            shardId = client.shardOf(shardKey);
-            transaction = client.begin(shardKey);
+        Participant(ShardTransaction transaction) {
+            this.transaction = transaction;
+        }
+
+        long getFirstUnsentPosition() {
+            return unsentCalls.isEmpty()
+                    ? Long.MAX_VALUE
+                    : unsentCalls.getFirst().queuePosition();
         }
     }
 
     private final Session session;
     private final Map<ByteKey, Participant> participants = LinkedHashMap.newLinkedHashMap(1);
     private final IntSet usedTableIds = new IntArraySet(4);
+    private long callCount;
     private int unsentCallCount;
     private long unsentBytes;
     private long totalBytes;
 
     private boolean isPrepared;
+    private @Nullable LockWaitReporter waitReporter;
     /** The error of a write, which stands until a rollback to a savepoint. */
     private @Nullable SqlError failure;
 
@@ -80,7 +91,32 @@ final class ShardTransactions {
         return usedTableIds;
     }
 
-    /** Queues {@code call}, or only the acquisition of the lock if it is null. */
+    Stream<LockId> streamRowLocks() {
+        return participants.values().stream()
+                .map(participant -> participant.transaction)
+                .filter(ShardTransaction::isOpen)
+                .map(ShardTransaction::getLockId);
+    }
+
+    @Override
+    public Stream<LockId> streamAwaitedLocks() {
+        return participants.values().stream().flatMap(participant -> participant.transaction.listBlockers().stream());
+    }
+
+    @Override
+    public boolean isAbortable() {
+        return streamRowLocks().findAny().isPresent();
+    }
+
+    @Override
+    public boolean onLockWait() {
+        if (waitReporter == null) {
+            waitReporter = new LockWaitReporter(session, ShardTransaction.LOCK_POLL_INTERVAL_NANOS, this);
+        }
+        return session.cancellation().reason() == null;
+    }
+
+    /** Adds a participant for {@code key}, and queues {@code call}, if present. */
     void add(ByteKey key, @Nullable ShardCall call) {
         Participant participant = participants.get(key);
         if (participant == null) {
@@ -89,10 +125,11 @@ final class ShardTransactions {
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "a transaction can lock at most " + MAX_KEY_COUNT + " shard key values");
             }
-            participant = new Participant(session.lane().shards(), key.bytes());
+            participant = new Participant(session.lane().shards().begin(List.of(key.bytes()), this));
             participants.put(key, participant);
         }
         if (call != null) {
+            call.setQueuePosition(callCount++);
             participant.unsentCalls.add(call);
             usedTableIds.add(call.statement().plan().tableId());
             participant.hasWrites |= call.isWrite();
@@ -174,7 +211,7 @@ final class ShardTransactions {
         if (isPrepared) {
             readiness = Futures.DONE;
         } else if (all.size() == 1) {
-            readiness = first.hasWrites ? awaitAdmission(first.shardId) : Futures.DONE;
+            readiness = first.hasWrites ? awaitAdmission(first.transaction.shardId()) : Futures.DONE;
         } else {
             // Without a lock so far, each key takes one request, and so cannot be lost or become part of a deadlock.
             readiness = first.isLocked ? prepareCommit() : awaitAdmission(SessionToken.NO_SHARD);
@@ -238,6 +275,8 @@ final class ShardTransactions {
             replies = send(targets.getFirst(), commits);
         } else if (commits && targets.stream().anyMatch(participant -> participant.isMoveSource)) {
             replies = commitMoveSourcesLast(targets);
+        } else if (!commits && locksInOrder(targets)) {
+            replies = Futures.forEach(targets, participant -> send(participant, false));
         } else {
             replies = sendConcurrently(targets, commits);
         }
@@ -250,7 +289,12 @@ final class ShardTransactions {
                         }
                     }
                 })
-                .thenRun(() -> throwFirstError(targets, commits));
+                .thenRun(() -> finishRequests(targets, commits));
+    }
+
+    private static boolean locksInOrder(List<Participant> targets) {
+        return targets.size() <= MAX_ORDERED_KEY_COUNT
+                && targets.stream().anyMatch(participant -> !participant.isLocked);
     }
 
     /** Commits the deletion of moved rows only once a cut covers their insertion, so that no read misses a row. */
@@ -272,7 +316,14 @@ final class ShardTransactions {
     }
 
     private CompletableFuture<Void> sendConcurrently(List<Participant> targets, boolean commits) {
-        return runConcurrently(targets, participant -> send(participant, commits));
+        return runConcurrently(
+                targets,
+                participant -> send(participant, commits).thenRun(() -> {
+                    if (commits) {
+                        // A failed key must not keep its lock while another one waits.
+                        participant.transaction.rollback();
+                    }
+                }));
     }
 
     private static CompletableFuture<Void> runConcurrently(
@@ -323,16 +374,27 @@ final class ShardTransactions {
                 });
     }
 
+    private void finishRequests(List<Participant> targets, boolean commits) {
+        if (waitReporter != null) {
+            waitReporter.cancel();
+            waitReporter = null;
+        }
+        throwFirstError(targets, commits);
+    }
+
     private void throwFirstError(List<Participant> targets, boolean commits) {
         // The cancellation may have rolled back a request that went on to succeed.
         SqlError error = commits ? null : session.cancellation().reason();
         int committedCount = 0;
-
+        long failedPosition = Long.MAX_VALUE;
         for (Participant participant : targets) {
-
             committedCount += participant.isCommitted ? 1 : 0;
             if (participant.error != null) {
-                error = PartialCommits.chooseError(error, participant.error);
+                // The client gets the error as the reply to the earliest statement that failed.
+                error = error != null && participant.getFirstUnsentPosition() < failedPosition
+                        ? PartialCommits.chooseError(participant.error, error)
+                        : PartialCommits.chooseError(error, participant.error);
+                failedPosition = Math.min(failedPosition, participant.getFirstUnsentPosition());
             }
         }
         if (error != null) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link TableLock}s of one transaction, and its waits for those of others. */
@@ -43,12 +45,13 @@ public final class TableLocks {
             // The catalog of a held cut keeps the lock forever.
             throw new SqlException(SqlState.SERIALIZATION_FAILURE, reason).withHint("Retry the transaction.");
         }
-        return session.awaitCut(
-                        _ -> findConflict(
-                                        session.lane().cluster().metadata().catalog(),
-                                        held -> held.ownerId().equals(lock.ownerId()))
-                                == null,
-                        _ -> reason)
+        CompletableFuture<Void> release = session.awaitCut(
+                _ -> findConflict(
+                                session.lane().cluster().metadata().catalog(),
+                                held -> held.ownerId().equals(lock.ownerId()))
+                        == null,
+                _ -> reason);
+        return LockWaitReporter.reportUntil(session, new LockId.Tables(lock.ownerId()), release)
                 .thenRun(() -> session.token()
                         .addCut(session.lane().cluster().latestCut().number()));
     }
@@ -79,6 +82,10 @@ public final class TableLocks {
         }
         needsRelease = true;
         return List.of(new CatalogChange.LockTables(createLock(tableIds)));
+    }
+
+    Stream<LockId> streamHeldLocks() {
+        return Stream.ofNullable(ownerId).map(LockId.Tables::new);
     }
 
     TableLock createLock(List<Integer> tableIds) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -17,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The current transaction of a session: a block after BEGIN, or else the implicit one that lasts until Sync. */
@@ -134,11 +136,15 @@ public final class Transaction {
         return writes == null ? Set.of() : writes.keys();
     }
 
+    Stream<LockId> streamHeldLocks() {
+        return Stream.concat(tableLocks.streamHeldLocks(), writes == null ? Stream.empty() : writes.streamRowLocks());
+    }
+
     IntSet getUsedTableIds() {
         return writes == null ? IntSet.of() : writes.usedTableIds();
     }
 
-    /** Queues {@code call}, or only the lock if it is null, until the next {@link #flush} or {@link #commit}. */
+    /** Adds {@code shardKey} to the transaction, and queues {@code call}, if present, until the next {@link #flush} or {@link #commit}. */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
         if (writes == null) {
             writes = new ShardTransactions(session);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.BatchTransaction;
 import io.lockstep.gateway.session.PartialCommits;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -135,7 +136,7 @@ final class BulkWriter {
     private void sendBatch(Batch batch, int attempt) {
         long sentVersion = catalogVersion;
         long sentNanos = session.lane().loop().nowNanos();
-        session.lane().shards().executeBatch(plan, parameters, batch.rows, session.createStatementOptions(), result -> {
+        BatchTransaction.commitBatch(session, plan, parameters, batch.rows, result -> {
             window.recordLatency(session.lane().loop().nowNanos() - sentNanos);
             session.token().addResult(result);
             SqlError failure = result.error();

@@ -174,6 +174,14 @@ public final class ControllerClient {
         new Call(new ControllerMessage.FetchStatus(), TIMEOUT_NANOS, onResponse, onError).send();
     }
 
+    /** Sends {@code report} once, because a retry would repeat outdated locks. */
+    public void reportLockWait(
+            ControllerMessage.ReportLockWait report,
+            Consumer<ControllerMessage.LockWaitStatus> onStatus,
+            Consumer<SqlError> onError) {
+        new Call(report, 0, response -> onStatus.accept((ControllerMessage.LockWaitStatus) response), onError).send();
+    }
+
     private Cancellable execute(ControllerCommand command, LongConsumer onValue, Consumer<SqlError> onError) {
         return execute(createRequestId(), command, onValue, onError);
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** The requests of {@link ControllerClient} and their responses. Every request may be repeated. */
@@ -22,6 +23,26 @@ public sealed interface ControllerMessage extends Message {
 
     /** Answered by {@link ClusterStatus}. */
     record FetchStatus() implements ControllerMessage {}
+
+    /**
+     * States that a session keeps {@code heldLocks} until all of {@code awaitedLocks} have been released. It is repeated
+     * while the wait lasts. Answered by {@link LockWaitStatus}.
+     *
+     * @param startMicros the wall clock time at which the wait began, which only selects the victim of a deadlock
+     * @param isAbortable whether the waiting statement may be that victim
+     * @param previousSequence the {@link LockWaitStatus#sequence} that the sender had received when it listed the locks
+     */
+    record ReportLockWait(
+            UUID waitId,
+            long startMicros,
+            boolean isAbortable,
+            Set<LockId> heldLocks,
+            Set<LockId> awaitedLocks,
+            long previousSequence)
+            implements ControllerMessage {}
+
+    /** {@code sequence} counts the reports that the controller's leader has received. */
+    record LockWaitStatus(long sequence, boolean isDeadlockVictim) implements ControllerMessage {}
 
     record Completed(long value) implements ControllerMessage {}
 

@@ -10,7 +10,7 @@ public sealed interface Operation {
     /**
      * Runs statements, each of which sees and writes only the rows under {@code shardKeys}.
      *
-     * @param transactionId 0 if the transaction ends with this request
+     * @param transactionId 0 for {@link Mode#READ}
      * @param keptStatementCount -1 in a transaction's first request; otherwise its later statements are undone first
      * @param shardKeys distinct and ascending, which is the order of locking
      * @param plans the encoded plans of {@code calls}, or none if the node is believed to have them
@@ -31,6 +31,9 @@ public sealed interface Operation {
     }
 
     record Rollback(long transactionId) implements Operation {}
+
+    /** States that the sessions of these open transactions still exist. */
+    record RenewLeases(long[] transactionIds) implements Operation {}
 
     /** Lets an open transaction continue after the schema change that its own session has published. */
     record AdoptSchema(long transactionId, long catalogVersion, List<TableReplacement> replacements)

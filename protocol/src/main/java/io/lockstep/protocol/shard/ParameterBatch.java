@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the parameter rows of one shard for {@link ShardClient#executeBatch}. */
+/** Collects the parameter rows of one shard for one transaction. */
 public final class ParameterBatch {
 
     private final ByteWriter rows = new ByteWriter(1024);
@@ -31,11 +31,11 @@ public final class ParameterBatch {
         return rows.size();
     }
 
-    byte[] toPackedRows() {
+    public byte[] toPackedRows() {
         return rows.toByteArray();
     }
 
-    List<byte[]> listShardKeys() {
+    public List<byte[]> listShardKeys() {
         return List.copyOf(shardKeys);
     }
 }

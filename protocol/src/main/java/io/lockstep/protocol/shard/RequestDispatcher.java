@@ -76,6 +76,11 @@ final class RequestDispatcher {
         scheduleTick();
     }
 
+    /** Returns the id that the requests carry. The first request assigns it. */
+    long clientId() {
+        return clientId;
+    }
+
     private void onMessage(Address sender, Message message) {
         switch (message) {
             case Response response -> routes.get(response.result().shardId()).onResponse(response);
@@ -98,9 +103,7 @@ final class RequestDispatcher {
     /** Returns how long to wait for a leader that is reachable but cannot commit, as when disks stall. */
     private static long computeTimeoutNanos(Operation operation) {
         if (operation instanceof Operation.Execute execute) {
-            return STALLED_AFTER_NANOS
-                    + execute.options().lockTimeoutNanos()
-                    + MILLISECONDS.toNanos(execute.options().waitTimeoutMillis());
+            return STALLED_AFTER_NANOS + MILLISECONDS.toNanos(execute.options().waitTimeoutMillis());
         }
         return STALLED_AFTER_NANOS;
     }

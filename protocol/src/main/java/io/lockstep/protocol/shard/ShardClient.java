@@ -2,13 +2,13 @@ package io.lockstep.protocol.shard;
 
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.Operation.Mode;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to shard leaders, and retries them across leader changes without running any twice. Use it on the
@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardClient {
     private final ClusterView cluster;
+    private final EventLoop loop;
     private final RequestDispatcher dispatcher;
+    private final TransactionLeases leases;
     private long lastTransactionId;
 
     public ShardClient(NodeRuntime runtime, int lane, ClusterView cluster) {
@@ -29,6 +31,8 @@ public final class ShardClient {
     public ShardClient(NodeRuntime runtime, int lane, ClusterView cluster, IntToLongFunction voterTerms) {
         this.cluster = cluster;
         this.dispatcher = new RequestDispatcher(runtime, lane, cluster, voterTerms);
+        this.loop = runtime.loop(lane);
+        this.leases = new TransactionLeases(loop, dispatcher);
     }
 
     public int shardOf(byte[] shardKey) {
@@ -44,20 +48,9 @@ public final class ShardClient {
         submit(Mode.READ, 0, -1, List.of(shardKey), statements, options, callback);
     }
 
-    /** Returns an interactive transaction. Its first request takes the lock. */
-    public ShardTransaction begin(byte[] shardKey) {
-        return new ShardTransaction(this, ++lastTransactionId, shardKey);
-    }
-
-    /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
-    public void executeBatch(
-            ShardPlan plan,
-            @Nullable Object[] parameters,
-            ParameterBatch batch,
-            StatementOptions options,
-            Consumer<ShardResult> callback) {
-        List<ShardStatement> statements = List.of(new ShardStatement(plan, parameters, batch.toPackedRows(), false));
-        submit(Mode.COMMIT, 0, -1, batch.listShardKeys(), statements, options, callback);
+    /** Returns a transaction under {@code shardKeys}, which are distinct, ascending and on one shard. */
+    public ShardTransaction begin(List<byte[]> shardKeys, ShardTransaction.LockWaitListener waitListener) {
+        return new ShardTransaction(this, ++lastTransactionId, shardKeys, waitListener);
     }
 
     /** Gets an index that covers every write that the shard acknowledged before this call. */
@@ -68,6 +61,18 @@ public final class ShardClient {
     /** Sends an operation that names no plan. */
     public void submit(int shardId, Operation operation, Consumer<ShardResult> callback) {
         dispatcher.submit(shardId, operation, List.of(), callback);
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    TransactionLeases leases() {
+        return leases;
+    }
+
+    long getClientId() {
+        return dispatcher.clientId();
     }
 
     void submit(

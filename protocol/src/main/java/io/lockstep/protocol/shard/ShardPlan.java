@@ -1,8 +1,12 @@
 package io.lockstep.protocol.shard;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.graph.Traverser;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.ScanQuery;
@@ -13,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A plan prepared for shards, which cache it by its content hash. Immutable; keep it with the prepared statement. */
@@ -23,10 +28,12 @@ public final class ShardPlan {
      * A write or a query, with all the schema that it needs.
      *
      * @param tables the result of {@link #listRelatedTables}
+     * @param lockedTableIds the tables that the plan locks under a shard key value, in ascending order
      */
     public record Definition(
             long catalogVersion,
             List<Table> tables,
+            int[] lockedTableIds,
             @Nullable WritePlan write,
             @Nullable ScanQuery query) {}
 
@@ -41,14 +48,19 @@ public final class ShardPlan {
     }
 
     public static ShardPlan ofWrite(Catalog catalog, WritePlan write) {
-        return new ShardPlan(
-                new Definition(catalog.version(), listRelatedTables(catalog, write.tableId()), write, null));
+        return new ShardPlan(new Definition(
+                catalog.version(),
+                listRelatedTables(catalog, write.tableId()),
+                listLockGroup(catalog, write.tableId()),
+                write,
+                null));
     }
 
     /** Prepares a query of one table. It returns only rows under the request's shard key value. */
     public static ShardPlan ofQuery(Catalog catalog, ScanQuery query) {
         int tableId = ((Plan.TableScan) query.scan()).table().id();
-        return new ShardPlan(new Definition(catalog.version(), listRelatedTables(catalog, tableId), null, query));
+        return new ShardPlan(new Definition(
+                catalog.version(), listRelatedTables(catalog, tableId), listLockGroup(catalog, tableId), null, query));
     }
 
     /** Returns a table, then the tables that reference it directly or indirectly, then the parents of all these. */
@@ -64,6 +76,24 @@ public final class ShardPlan {
         }
         tables.forEach(table -> table.foreignKeys().forEach(key -> tableIds.add(key.parentTableId())));
         return tableIds.stream().map(catalog::getTable).toList();
+    }
+
+    /** Returns the tables that foreign keys on the shard key connect with {@code tableId}, in either direction. */
+    private static int[] listLockGroup(Catalog catalog, int tableId) {
+        Iterable<Integer> group = Traverser.<Integer>forGraph(id -> listLocalNeighbors(catalog, catalog.getTable(id)))
+                .breadthFirst(tableId);
+        return Ints.toArray(ImmutableSortedSet.copyOf(group));
+    }
+
+    private static List<Integer> listLocalNeighbors(Catalog catalog, Table table) {
+        Stream<Integer> childIds = catalog.listReferencingTables(table.id()).stream()
+                .filter(child -> streamLocalParentIds(child).anyMatch(id -> id == table.id()))
+                .map(Table::id);
+        return Stream.concat(streamLocalParentIds(table), childIds).toList();
+    }
+
+    private static Stream<Integer> streamLocalParentIds(Table child) {
+        return child.foreignKeys().stream().filter(key -> key.isLocal(child)).map(ForeignKey::parentTableId);
     }
 
     public static Definition decode(byte[] encoded) {

@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.List;
@@ -11,20 +12,35 @@ import org.jspecify.annotations.Nullable;
  * @param index the committed position that the request wrote or observed, for the token, also after an error; or 0
  * @param committed whether the entry at {@code index} is this transaction's
  * @param statements the results of the statements that succeeded, so its size is the index of a failed one
+ * @param blockers null unless the request is still queued for its locks; then the transactions that hold them
  */
 public record ShardResult(
         int shardId,
         long index,
         boolean committed,
         List<StatementResult> statements,
-        @Nullable SqlError error) {
+        @Nullable SqlError error,
+        @Nullable List<LockId> blockers) {
     /** The statement did not run. Wait for the newer catalog, plan again and retry. */
     public static final SqlError STALE_PLAN =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "the statement was planned before a concurrent schema change");
 
-    /** The transaction has been rolled back. */
+    /** The transaction keeps its locks, but cannot commit. */
     public static final SqlError SCHEMA_CHANGED =
             new SqlError(SqlState.SERIALIZATION_FAILURE, "a table that the transaction used was altered concurrently");
+
+    private static final SqlError LOCK_NOT_GRANTED =
+            new SqlError(SqlState.QUERY_CANCELED, "the statement stopped waiting for its lock");
+
+    public ShardResult(
+            int shardId, long index, boolean committed, List<StatementResult> statements, @Nullable SqlError error) {
+        this(shardId, index, committed, statements, error, null);
+    }
+
+    /** Nothing has run. The transaction keeps its position in the queue if the client repeats the request at once. */
+    public static ShardResult ofLockWait(int shardId, List<LockId> blockers) {
+        return new ShardResult(shardId, 0, false, List.of(), LOCK_NOT_GRANTED, blockers);
+    }
 
     public static ShardResult ofError(int shardId, SqlError error) {
         return new ShardResult(shardId, 0, false, List.of(), error);

@@ -1,32 +1,55 @@
 package io.lockstep.protocol.shard;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation.Mode;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * An interactive transaction under one shard key value. Send one request at a time. After an error the failed
- * statement is undone and the transaction stays open, so end it with {@link #rollback} or go on from a savepoint. If
- * the leader has lost it (failover, idle timeout), every further request fails with 40001.
+ * A transaction on one shard. Send one request at a time. After an error the failed statement is undone and the
+ * transaction keeps its locks, so end it with {@link #rollback} or go on from a savepoint. If the leader has lost it
+ * (failover, expired lease), every further request fails with 40001.
  */
 public final class ShardTransaction {
+    /** How long a leader holds a request that waits for a lock. A pending request makes it retain all later responses. */
+    public static final long LOCK_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
+
+    /** Learns of each {@link #LOCK_POLL_INTERVAL_NANOS} for which a request has waited for a lock. */
+    public interface LockWaitListener {
+        /** Returns whether to go on waiting. Otherwise the request fails with 57014. */
+        boolean onLockWait();
+    }
+
     private final ShardClient client;
     private final long transactionId;
-    private final byte[] shardKey;
+    private final int shardId;
+    private final List<byte[]> shardKeys;
+    private final LockWaitListener waitListener;
+    private List<LockId> blockers = List.of();
+    private long blockersReceivedNanos;
     private int statementCount;
     private boolean sent;
     private boolean lockAcquired;
+    private boolean leased;
     private boolean finished;
 
-    ShardTransaction(ShardClient client, long transactionId, byte[] shardKey) {
+    ShardTransaction(ShardClient client, long transactionId, List<byte[]> shardKeys, LockWaitListener waitListener) {
         this.client = client;
         this.transactionId = transactionId;
-        this.shardKey = shardKey;
+        this.shardId = client.shardOf(shardKeys.getFirst());
+        this.shardKeys = shardKeys;
+        this.waitListener = waitListener;
     }
 
-    /** Runs writes and queries under the lock, so every query is FOR UPDATE. An empty list only takes the lock. */
+    public int shardId() {
+        return shardId;
+    }
+
+    /** Locks the tables of {@code statements} and runs them, so every query is FOR UPDATE. */
     public void execute(List<ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
         submit(Mode.CONTINUE, statements, options, callback);
     }
@@ -39,10 +62,7 @@ public final class ShardTransaction {
     /** See {@link Operation.AdoptSchema}. */
     public void adoptSchema(
             long catalogVersion, List<Operation.TableReplacement> replacements, Consumer<ShardResult> callback) {
-        client.submit(
-                client.shardOf(shardKey),
-                new Operation.AdoptSchema(transactionId, catalogVersion, replacements),
-                callback);
+        client.submit(shardId, new Operation.AdoptSchema(transactionId, catalogVersion, replacements), callback);
     }
 
     /** Returns the number of statements in effect, which serves as a savepoint. */
@@ -55,17 +75,32 @@ public final class ShardTransaction {
         return lockAcquired && !finished;
     }
 
+    /** Returns whether a request has ended and left the transaction open. Even a failed one may have left it with locks. */
+    public boolean isOpen() {
+        return leased;
+    }
+
+    /** Returns the name under which this transaction appears among the blockers of others. */
+    public LockId getLockId() {
+        return new LockId.Rows(client.getClientId(), transactionId);
+    }
+
+    /** Returns the transactions that the running request waits for. If the leader is silent, they may have lost their locks. */
+    public List<LockId> listBlockers() {
+        return client.loop().nowNanos() - blockersReceivedNanos < 3 * LOCK_POLL_INTERVAL_NANOS ? blockers : List.of();
+    }
+
     /** Undoes all but the first {@code keptStatementCount} statements, as part of the next request. */
     public void rollbackTo(int keptStatementCount) {
         statementCount = Math.min(statementCount, keptStatementCount);
     }
 
-    /** Releases the lock, unless the transaction has committed. A request that waits for the lock fails. */
+    /** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
     public void rollback() {
         if (sent && !finished) {
-            client.submit(client.shardOf(shardKey), new Operation.Rollback(transactionId), _ -> {});
+            client.submit(shardId, new Operation.Rollback(transactionId), _ -> {});
         }
-        finished = true;
+        finish();
     }
 
     private void submit(
@@ -73,18 +108,39 @@ public final class ShardTransaction {
         checkState(!finished, "transaction %s has finished", transactionId);
         sent = true;
         client.submit(
-                mode,
-                transactionId,
-                lockAcquired ? statementCount : -1,
-                List.of(shardKey),
-                statements,
-                options,
-                result -> {
-                    statementCount += result.statements().size();
-                    lockAcquired |=
-                            result.error() == null || !result.statements().isEmpty();
-                    finished |= mode == Mode.COMMIT && result.error() == null;
-                    callback.accept(result);
+                mode, transactionId, lockAcquired ? statementCount : -1, shardKeys, statements, options, result -> {
+                    if (result.blockers() != null && !finished && waitListener.onLockWait()) {
+                        blockers = result.blockers();
+                        blockersReceivedNanos = client.loop().nowNanos();
+                        submit(
+                                mode,
+                                statements,
+                                options.subtractLockWait(NANOSECONDS.toMillis(LOCK_POLL_INTERVAL_NANOS)),
+                                callback);
+                    } else {
+                        recordResult(mode, result);
+                        callback.accept(result);
+                    }
                 });
+    }
+
+    private void recordResult(Mode mode, ShardResult result) {
+        blockers = List.of();
+        statementCount += result.statements().size();
+        lockAcquired |= result.error() == null || !result.statements().isEmpty();
+        if (mode == Mode.COMMIT && result.error() == null) {
+            finish();
+        } else if (!finished && !leased) {
+            leased = true;
+            client.leases().add(shardId, transactionId);
+        }
+    }
+
+    private void finish() {
+        finished = true;
+        if (leased) {
+            leased = false;
+            client.leases().remove(shardId, transactionId);
+        }
     }
 }

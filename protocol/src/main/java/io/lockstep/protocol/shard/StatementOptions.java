@@ -1,7 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param transactionTimestamp the value of {@code now()}
  * @param timeZone a {@link java.time.ZoneId}, or null for UTC
  * @param waitTimeoutMillis the limit for checking references on other shards and for a cut to cover them
- * @param lockTimeoutMillis the limit for acquiring the lock; 0 selects {@link #DEFAULT_LOCK_TIMEOUT_MILLIS}
+ * @param lockTimeoutMillis the limit for acquiring the locks, or 0 for none
  */
 public record StatementOptions(
         long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
-    public static final int DEFAULT_LOCK_TIMEOUT_MILLIS = 20_000;
-
-    public long lockTimeoutNanos() {
-        return MILLISECONDS.toNanos(lockTimeoutMillis > 0 ? lockTimeoutMillis : DEFAULT_LOCK_TIMEOUT_MILLIS);
+    /** Returns the options of a request that has already waited {@code elapsedMillis} for its locks. */
+    StatementOptions subtractLockWait(long elapsedMillis) {
+        return lockTimeoutMillis == 0
+                ? this
+                : new StatementOptions(transactionTimestamp, timeZone, waitTimeoutMillis, (int)
+                        Math.max(1, lockTimeoutMillis - elapsedMillis));
     }
 }

@@ -8,6 +8,7 @@ import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.replication.ReplicatedGroup.ReadIndexCallback;
 import io.lockstep.replication.StateMachine;
 import io.lockstep.replication.raft.Leader;
 import io.lockstep.replication.raft.RaftMessage;
@@ -254,18 +255,22 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     @Override
     public boolean transferLeadership(int nodeId) {
         Leader leader = replica.leader();
-        if (leader == null || preparingTransfer || !leader.canTransferTo(nodeId)) {
+        if (leader == null || preparingTransfer || !leader.canTransferTo(nodeId) || !isTransferAllowed()) {
             return false;
         }
         preparingTransfer = true;
         stateMachine.prepareLeadershipTransfer(() -> {
             preparingTransfer = false;
-            if (!closed && leader.equals(replica.leader())) {
+            if (!closed && leader.equals(replica.leader()) && isTransferAllowed()) {
                 leader.transferLeadership(nodeId);
                 markChanged();
             }
         });
         return true;
+    }
+
+    private boolean isTransferAllowed() {
+        return state.isResigning() || stateMachine.allowsLeadershipTransfer();
     }
 
     @Override

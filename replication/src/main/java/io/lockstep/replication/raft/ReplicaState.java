@@ -62,7 +62,7 @@ public final class ReplicaState {
         resigning = true;
     }
 
-    boolean isResigning() {
+    public boolean isResigning() {
         return resigning;
     }
 

@@ -15,10 +15,12 @@ public final class CompiledPlan {
     private final ShardPlan.Definition definition;
     private final Runner runner;
     private final PlanSchema schema;
+    private final TableSet lockedTables;
 
     public CompiledPlan(ShardPlan.Definition definition) {
         this.definition = definition;
         this.schema = new PlanSchema(definition.catalogVersion(), definition.tables());
+        this.lockedTables = new TableSet(definition.lockedTableIds());
         CompiledTable table = CompiledTable.compileAll(definition.tables());
         this.runner = definition.write() != null
                 ? new WriteRunner(table, definition.write())
@@ -27,6 +29,10 @@ public final class CompiledPlan {
 
     public long catalogVersion() {
         return definition.catalogVersion();
+    }
+
+    public TableSet lockedTables() {
+        return lockedTables;
     }
 
     public PlanSchema schema() {

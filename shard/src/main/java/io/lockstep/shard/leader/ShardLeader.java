@@ -138,6 +138,7 @@ public final class ShardLeader {
             case Operation.Execute execute -> transactions.execute(request, execute, plans);
             case Operation.Rollback(long transactionId) -> transactions.rollback(request, transactionId);
             case Operation.AdoptSchema adoption -> transactions.adoptSchema(request, adoption);
+            case Operation.RenewLeases(long[] transactionIds) -> transactions.renewLeases(request, transactionIds);
             case Operation.ReadPosition _ -> confirmAndRespond(request, List.of());
             case Operation.FindRows find -> findRows(request, find);
         }
@@ -205,7 +206,11 @@ public final class ShardLeader {
 
     public void onTick() {
         log.rows().onTick();
-        transactions.abortIdleTransactions();
+        transactions.onTick();
+    }
+
+    public boolean canDrainTransactions() {
+        return transactions.canDrain();
     }
 
     /** Runs {@code onDrained} once no interactive transaction is open, or after a timeout. New ones wait until then. */

@@ -1,21 +1,20 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.PlanSchema;
 import io.lockstep.shard.execution.WriteSet;
+import io.lockstep.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The locks and the uncommitted changes of one transaction on a leader. */
 final class Transaction {
-    record Id(long clientId, long number) {}
-
-    /** Null if the transaction ends with its first request. */
-    final @Nullable Id id;
-
-    final LockTable.Claim claim;
+    final LockId.Rows id;
+    final LockClaim claim;
+    final long startNanos;
     final WriteSet writeSet = new WriteSet();
     /** The definitions under which the earlier requests ran. */
     final List<PlanSchema> usedSchemas = new ArrayList<>();
@@ -23,12 +22,28 @@ final class Transaction {
     @Nullable
     TransactionStep runningStep;
 
-    long idleSinceNanos;
+    /** Whether statements have run, so that the client could not simply repeat its request to another leader. */
+    boolean isInteractive;
+
+    // Ticks, unlike a clock, do not count a pause of this process against the client.
+    int idleTickCount;
+    int ticksSinceRenewal;
+
     long reservedBytes;
 
-    Transaction(@Nullable Id id, List<byte[]> lockedKeys) {
+    Transaction(LockId.Rows id, List<byte[]> lockedKeys, long startNanos) {
         this.id = id;
-        this.claim = new LockTable.Claim(lockedKeys);
+        this.claim = new LockClaim(id, lockedKeys);
+        this.startNanos = startNanos;
+    }
+
+    boolean isSchemaValidAt(long shardVersion, Catalog catalog) {
+        for (PlanSchema schema : usedSchemas) {
+            if (!schema.isValidAt(shardVersion, catalog)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void adoptSchema(Operation.AdoptSchema adoption) {
@@ -41,13 +56,16 @@ final class Transaction {
     }
 
     /** Ends the running step, which has executed {@code plans}. */
-    void becomeIdle(List<CompiledPlan> plans, long nowNanos) {
+    void becomeIdle(List<CompiledPlan> plans) {
         for (CompiledPlan plan : plans) {
             if (!usedSchemas.contains(plan.schema())) {
                 usedSchemas.add(plan.schema());
             }
         }
         runningStep = null;
-        idleSinceNanos = nowNanos;
+        claim.onGranted = null;
+        isInteractive |= !plans.isEmpty();
+        idleTickCount = 0;
+        ticksSinceRenewal = 0;
     }
 }

@@ -1,49 +1,51 @@
 package io.lockstep.shard.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
+import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
-import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The transactions of one leader between their steps: their locks, their memory, and their end by rollback or timeout. */
+/** The transactions of one leader between their steps: their locks, their memory, and their end by rollback or lease expiry. */
 final class TransactionManager {
     private static final int SMALL_TRANSACTION_BYTES = 8 << 10;
-    private static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(5);
-    private static final long IDLE_TIMEOUT_NANOS = MINUTES.toNanos(10);
+
+    // A tick is half a second.
+    private static final int CONTENDED_LEASE_TICKS = 20;
+    private static final int LEASE_TICKS = 60;
+    private static final int ABANDONED_WAIT_TICKS = 2;
+
+    private static final long DRAIN_RETRY_DELAY_NANOS = SECONDS.toNanos(5);
     private static final long DRAIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
     private static final long DRAIN_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
     private static final SqlError TRANSACTION_LOST = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
-            "the transaction was rolled back because its shard changed leader or it stayed idle while holding its lock");
+            "the transaction was rolled back because its shard changed leader or lost contact with the node of its session");
+
+    private static final LockId.Rows READ_ID = new LockId.Rows(0, 0);
 
     private final int shardId;
     private final LeaderServices services;
     private final TransactionStep.Context stepContext;
     private final BiConsumer<ActiveRequest, ShardResult> responder;
     private final LockTable locks = new LockTable();
-    private final Map<Transaction.Id, Transaction> openTransactions = new LinkedHashMap<>();
-
-    /** Idle transactions that have given up their lock, by shard key. They can resume until their tables are used under that key. */
-    private final SetMultimap<ByteKey, Transaction> suspendedTransactions = LinkedHashMultimap.create();
+    private final Map<LockId.Rows, Transaction> openTransactions = new LinkedHashMap<>();
 
     /** During a drain, the first steps of new interactive transactions. Admission limits their size. */
     private @Nullable List<Runnable> deferredStarts;
+
+    private long nextDrainNanos;
 
     TransactionManager(
             int shardId, LeaderServices services, LeaderLog log, BiConsumer<ActiveRequest, ShardResult> responder) {
@@ -51,22 +53,22 @@ final class TransactionManager {
         this.services = services;
         this.stepContext = new TransactionStep.Context(shardId, services, log, locks, this, responder);
         this.responder = responder;
+        this.nextDrainNanos = services.loop.nowNanos();
     }
 
     void execute(ActiveRequest request, Operation.Execute operation, List<CompiledPlan> plans) {
-        if (operation.transactionId() == 0) {
-            Transaction transaction =
-                    new Transaction(null, operation.mode() == Mode.READ ? List.of() : operation.shardKeys());
+        if (operation.mode() == Mode.READ) {
+            Transaction transaction = new Transaction(READ_ID, List.of(), 0);
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
             return;
         }
-        Transaction.Id id = new Transaction.Id(request.message.clientId(), operation.transactionId());
+        LockId.Rows id = new LockId.Rows(request.message.clientId(), operation.transactionId());
         Transaction transaction = openTransactions.get(id);
         boolean startsTransaction = transaction == null && operation.keptStatementCount() < 0;
         if (startsTransaction && deferredStarts != null) {
             deferredStarts.add(() -> execute(request, operation, plans));
         } else if (startsTransaction) {
-            transaction = new Transaction(id, operation.shardKeys());
+            transaction = new Transaction(id, operation.shardKeys(), services.loop.nowNanos());
             openTransactions.put(id, transaction);
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
         } else if (transaction == null || transaction.runningStep != null) {
@@ -77,11 +79,21 @@ final class TransactionManager {
         }
     }
 
+    /** Returns whether no interactive transaction is open, or a {@link #drain}, which delays the new ones, is likely to end them all. */
+    boolean canDrain() {
+        long now = services.loop.nowNanos();
+        return openTransactions.values().stream()
+                .filter(transaction -> transaction.isInteractive)
+                .allMatch(
+                        transaction -> now - nextDrainNanos >= 0 && now - transaction.startNanos < DRAIN_TIMEOUT_NANOS);
+    }
+
     void drain(Runnable onDrained) {
         List<Runnable> starts = new ArrayList<>();
         deferredStarts = starts;
         awaitOpenTransactions(services.loop.nowNanos() + DRAIN_TIMEOUT_NANOS, () -> {
             deferredStarts = null;
+            nextDrainNanos = services.loop.nowNanos() + DRAIN_RETRY_DELAY_NANOS;
             onDrained.run();
             // If the leadership has ended, the clients repeat these requests to the next leader.
             if (!stepContext.log().isClosed()) {
@@ -99,8 +111,7 @@ final class TransactionManager {
     }
 
     void adoptSchema(ActiveRequest request, Operation.AdoptSchema adoption) {
-        Transaction transaction =
-                openTransactions.get(new Transaction.Id(request.message.clientId(), adoption.transactionId()));
+        Transaction transaction = findTransaction(request, adoption.transactionId());
         if (transaction != null) {
             stepContext.log().advanceCatalog(adoption.catalogVersion());
             transaction.adoptSchema(adoption);
@@ -110,51 +121,44 @@ final class TransactionManager {
     }
 
     void rollback(ActiveRequest request, long transactionId) {
-        Transaction transaction = openTransactions.get(new Transaction.Id(request.message.clientId(), transactionId));
+        Transaction transaction = findTransaction(request, transactionId);
         if (transaction != null) {
             abort(transaction, new SqlError(SqlState.QUERY_CANCELED, "the transaction was rolled back"));
         }
         responder.accept(request, new ShardResult(shardId, 0, false, List.of(), null));
     }
 
-    /**
-     * An idle transaction keeps its lock for long only while nobody waits for it. The waiter may be another connection
-     * of the same client that writes unrelated tables, so losing the lock does not abort the transaction yet.
-     */
-    void abortIdleTransactions() {
-        long now = services.loop.nowNanos();
+    void renewLeases(ActiveRequest request, long[] transactionIds) {
+        for (long transactionId : transactionIds) {
+            Transaction transaction = findTransaction(request, transactionId);
+            if (transaction != null) {
+                transaction.ticksSinceRenewal = 0;
+            }
+        }
+        responder.accept(request, new ShardResult(shardId, 0, false, List.of(), null));
+    }
+
+    /** Ends what gateways have abandoned. Only this leader could commit such a transaction, so no clock affects safety. */
+    void onTick() {
         for (Transaction transaction : List.copyOf(openTransactions.values())) {
-            long idleNanos = transaction.runningStep == null ? now - transaction.idleSinceNanos : 0;
-            if (idleNanos > IDLE_TIMEOUT_NANOS) {
+            if (transaction.runningStep != null) {
+                continue;
+            }
+            if (++transaction.ticksSinceRenewal
+                    > (locks.isContended(transaction.claim) ? CONTENDED_LEASE_TICKS : LEASE_TICKS)) {
                 end(transaction);
-            } else if (idleNanos > CONTENDED_IDLE_TIMEOUT_NANOS
-                    && transaction.claim.isHeld()
-                    && locks.countWaiters(transaction.claim) > 0) {
-                suspendedTransactions.put(transaction.claim.getFirstKey(), transaction);
-                locks.release(transaction.claim);
+            } else if (++transaction.idleTickCount > ABANDONED_WAIT_TICKS) {
+                locks.cancelWait(transaction.claim);
             }
         }
+        locks.onTick();
     }
 
-    /** Aborts the suspended transactions whose reads or writes {@code lockOwner} may invalidate with {@code plans}. */
-    void abortSuspendedConflicts(Transaction lockOwner, List<CompiledPlan> plans) {
-        if (suspendedTransactions.isEmpty()) {
-            return;
-        }
-        for (ByteKey key : lockOwner.claim.getKeys()) {
-            suspendedTransactions.remove(key, lockOwner);
-            for (Transaction suspended : List.copyOf(suspendedTransactions.get(key))) {
-                if (suspended.usedSchemas.stream()
-                        .anyMatch(used -> plans.stream()
-                                .anyMatch(plan -> !Collections.disjoint(
-                                        used.tables(), plan.schema().tables())))) {
-                    abort(suspended, TRANSACTION_LOST);
-                }
-            }
-        }
+    private @Nullable Transaction findTransaction(ActiveRequest request, long transactionId) {
+        return openTransactions.get(new LockId.Rows(request.message.clientId(), transactionId));
     }
 
-    void abort(Transaction transaction, SqlError error) {
+    private void abort(Transaction transaction, SqlError error) {
         if (transaction.runningStep != null) {
             transaction.runningStep.fail(error);
         }
@@ -163,10 +167,7 @@ final class TransactionManager {
 
     void end(Transaction transaction) {
         transaction.runningStep = null;
-        if (transaction.id != null) {
-            openTransactions.remove(transaction.id);
-            suspendedTransactions.remove(transaction.claim.getFirstKey(), transaction);
-        }
+        openTransactions.remove(transaction.id);
         setReservedBytes(transaction, 0);
         locks.release(transaction.claim);
     }
@@ -175,11 +176,16 @@ final class TransactionManager {
         openTransactions.values().forEach(transaction -> setReservedBytes(transaction, 0));
     }
 
-    /** Accounts for the write set of a transaction that stays open, and returns whether the node can hold it. */
+    /** Accounts for the write set of a transaction that stays open, or returns false if the node cannot hold it. */
     boolean reserveMemory(Transaction transaction) {
-        setReservedBytes(transaction, transaction.writeSet.sizeBytes());
-        return transaction.reservedBytes <= SMALL_TRANSACTION_BYTES
-                || services.openTransactionBytes <= services.getMaxOpenTransactionBytes();
+        long byteCount = transaction.writeSet.sizeBytes();
+        boolean hasCapacity = byteCount <= Math.max(SMALL_TRANSACTION_BYTES, transaction.reservedBytes)
+                || services.openTransactionBytes + byteCount - transaction.reservedBytes
+                        <= services.getMaxOpenTransactionBytes();
+        if (hasCapacity) {
+            setReservedBytes(transaction, byteCount);
+        }
+        return hasCapacity;
     }
 
     private void setReservedBytes(Transaction transaction, long byteCount) {

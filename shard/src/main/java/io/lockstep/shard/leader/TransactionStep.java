@@ -7,18 +7,20 @@ import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.Execution;
-import io.lockstep.shard.execution.PlanSchema;
+import io.lockstep.shard.execution.TableSet;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one request of a transaction through its stages: lock, execute, check references on other shards, then propose
@@ -65,17 +67,36 @@ final class TransactionStep {
 
     void start() {
         transaction.runningStep = this;
-        if (context.locks.acquire(transaction.claim, this::runStatements)) {
+        TableSet tables = TableSet.EMPTY;
+        for (CompiledPlan plan : plans) {
+            tables = tables.union(plan.lockedTables());
+        }
+        if (context.locks.acquire(transaction.claim, tables, this::runStatements)) {
             runStatements();
-        } else if (context.locks.countWaiters(transaction.claim) > MAX_LOCK_WAITERS) {
+        } else if (context.locks.countCompetingWaiters(transaction.claim) > MAX_LOCK_WAITERS) {
             context.services.overloadCounter.increment();
-            abort(TOO_MANY_LOCK_WAITERS);
+            failLockWait(TOO_MANY_LOCK_WAITERS);
         } else {
-            lockTimer = context.services.loop.schedule(operation.options().lockTimeoutNanos(), () -> {
-                if (!isAborted()) {
-                    abort(LOCK_TIMEOUT);
-                }
-            });
+            long timeoutNanos = MILLISECONDS.toNanos(operation.options().lockTimeoutMillis());
+            lockTimer = timeoutNanos > 0 && timeoutNanos <= ShardTransaction.LOCK_POLL_INTERVAL_NANOS
+                    ? context.services.loop.schedule(timeoutNanos, () -> failLockWait(LOCK_TIMEOUT))
+                    : context.services.loop.schedule(ShardTransaction.LOCK_POLL_INTERVAL_NANOS, this::reportBlockers);
+        }
+    }
+
+    /** Fails only this request: the session may continue from a savepoint, with the locks of its earlier requests. */
+    private void failLockWait(SqlError error) {
+        if (!isAborted()) {
+            transaction.becomeIdle(List.of());
+            respond(ShardResult.ofError(context.shardId, error));
+            context.locks.cancelWait(transaction.claim);
+        }
+    }
+
+    private void reportBlockers() {
+        if (!isAborted()) {
+            transaction.becomeIdle(List.of());
+            respond(ShardResult.ofLockWait(context.shardId, context.locks.listBlockers(transaction.claim)));
         }
     }
 
@@ -87,7 +108,7 @@ final class TransactionStep {
 
     private void runStatements() {
         lockTimer.cancel();
-        context.transactions.abortSuspendedConflicts(transaction, plans);
+
         for (CompiledPlan plan : plans) {
             context.log.advanceCatalog(plan.catalogVersion());
         }
@@ -105,8 +126,7 @@ final class TransactionStep {
                     execution::run,
                     () -> checkReferences(execution));
         } else {
-            execution.failAt(0, ShardResult.STALE_PLAN);
-            finish(execution);
+            finish(execution, ShardResult.STALE_PLAN);
         }
     }
 
@@ -120,32 +140,33 @@ final class TransactionStep {
                         execution.failAt(statementIndex, error);
                     }
                     if (!isAborted()) {
-                        finish(execution);
+                        checkSchema(execution);
                     }
                 });
     }
 
-    private void finish(Execution execution) {
+    private void checkSchema(Execution execution) {
         Catalog catalog = context.services.cluster.metadata().catalog();
-        for (PlanSchema schema : transaction.usedSchemas) {
-            if (!schema.isValidAt(context.log.catalogVersion(), catalog)) {
-                if (catalog.version() < context.log.catalogVersion()) {
-                    finishAtCatalog(execution, context.log.catalogVersion(), context.services.loop.nowNanos());
-                } else {
-                    abort(ShardResult.SCHEMA_CHANGED);
-                }
-                return;
-            }
+        long version = context.log.catalogVersion();
+        if (transaction.isSchemaValidAt(version, catalog)) {
+            finish(execution, areValid(plans) ? null : ShardResult.STALE_PLAN);
+        } else if (catalog.version() < version) {
+            awaitCatalog(execution, version, context.services.loop.nowNanos());
+        } else {
+            finish(execution, ShardResult.SCHEMA_CHANGED);
         }
-        if (operation.mode() == Mode.CONTINUE && !context.transactions.reserveMemory(transaction)) {
-            abort(new SqlError(
-                    SqlState.INSUFFICIENT_RESOURCES,
-                    "open transactions have exhausted the memory of shard " + context.shardId + "'s leader"));
-            return;
-        }
-        boolean isStale = !areValid(plans);
-        if (isStale) {
-            execution.failAt(0, ShardResult.STALE_PLAN);
+    }
+
+    /** Ends the step. A {@code schemaError} undoes all its statements. */
+    private void finish(Execution execution, @Nullable SqlError schemaError) {
+        if (schemaError != null) {
+            execution.failAt(0, schemaError);
+        } else if (operation.mode() == Mode.CONTINUE && !context.transactions.reserveMemory(transaction)) {
+            execution.failAt(
+                    0,
+                    new SqlError(
+                            SqlState.INSUFFICIENT_RESOURCES,
+                            "open transactions have exhausted the memory of shard " + context.shardId + "'s leader"));
         }
         List<StatementResult> results = execution.results();
         SqlError error = execution.error();
@@ -156,27 +177,29 @@ final class TransactionStep {
             context.log.confirm(
                     request, index -> respond(new ShardResult(context.shardId, index, false, results, error)));
         }
-        if (commits || transaction.id == null) {
+        if (commits || operation.mode() == Mode.READ) {
             context.transactions.end(transaction);
         } else {
-            transaction.becomeIdle(isStale ? List.of() : plans, context.services.loop.nowNanos());
+            transaction.becomeIdle(schemaError == null ? plans : List.of());
         }
     }
 
     /** A plan can bring {@code version} to the log before this node knows which tables that version has changed. */
-    private void finishAtCatalog(Execution execution, long version, long startNanos) {
+    private void awaitCatalog(Execution execution, long version, long startNanos) {
         EventLoop loop = context.services.loop;
         if (isAborted()) {
             return;
         }
         if (context.services.cluster.metadata().catalog().version() >= version) {
-            finish(execution);
+            checkSchema(execution);
         } else if (loop.nowNanos() - startNanos > CATALOG_TIMEOUT_NANOS) {
-            abort(new SqlError(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "the leader of shard " + context.shardId + " has not received schema version " + version));
+            finish(
+                    execution,
+                    new SqlError(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "the leader of shard " + context.shardId + " has not received schema version " + version));
         } else {
-            loop.schedule(CATALOG_POLL_INTERVAL_NANOS, () -> finishAtCatalog(execution, version, startNanos));
+            loop.schedule(CATALOG_POLL_INTERVAL_NANOS, () -> awaitCatalog(execution, version, startNanos));
         }
     }
 
@@ -207,10 +230,6 @@ final class TransactionStep {
 
     private boolean isAborted() {
         return context.log.isClosed() || !equals(transaction.runningStep);
-    }
-
-    private void abort(SqlError error) {
-        context.transactions.abort(transaction, error);
     }
 
     private void respond(ShardResult result) {

@@ -1,0 +1,72 @@
+package io.lockstep.gateway.session;
+
+import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.protocol.shard.ParameterBatch;
+import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.sql.SqlError;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One batch of a bulk write, which commits independently of the session's transaction. */
+public final class BatchTransaction implements LockWaitReporter.Wait {
+    private final Session session;
+    private final ShardTransaction transaction;
+    private @Nullable LockWaitReporter waitReporter;
+
+    private BatchTransaction(Session session, List<byte[]> shardKeys) {
+        this.session = session;
+        this.transaction = session.lane().shards().begin(shardKeys, this::onLockWait);
+    }
+
+    /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
+    public static void commitBatch(
+            Session session,
+            ShardPlan plan,
+            @Nullable Object[] parameters,
+            ParameterBatch batch,
+            Consumer<ShardResult> callback) {
+        new BatchTransaction(session, batch.listShardKeys())
+                .commit(new ShardStatement(plan, parameters, batch.toPackedRows(), false), callback);
+    }
+
+    @Override
+    public Stream<LockId> streamAwaitedLocks() {
+        return transaction.listBlockers().stream();
+    }
+
+    @Override
+    public Stream<LockId> streamHeldLocks(Session owner) {
+        return Stream.concat(owner.streamHeldLocks(), Stream.of(transaction.getLockId()));
+    }
+
+    @Override
+    public boolean isAbortable() {
+        return false;
+    }
+
+    private void commit(ShardStatement statement, Consumer<ShardResult> callback) {
+        transaction.commit(List.of(statement), session.createStatementOptions(), result -> {
+            if (waitReporter != null) {
+                waitReporter.cancel();
+            }
+            transaction.rollback();
+            SqlError reason = session.cancellation().reason();
+            callback.accept(
+                    result.blockers() != null && reason != null
+                            ? ShardResult.ofError(result.shardId(), reason)
+                            : result);
+        });
+    }
+
+    private boolean onLockWait() {
+        if (waitReporter == null) {
+            waitReporter = new LockWaitReporter(session, ShardTransaction.LOCK_POLL_INTERVAL_NANOS, this);
+        }
+        return session.cancellation().reason() == null;
+    }
+}

@@ -1,0 +1,102 @@
+package io.lockstep.gateway.session;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ImmutableSet;
+import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlState;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Reports one long lock wait to the controller, and fails the session's statement if it is the victim of a deadlock. */
+final class LockWaitReporter implements Cancellable {
+    private static final long FIRST_REPORT_DELAY_NANOS = SECONDS.toNanos(1);
+    private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+    private static final SqlError DEADLOCK = new SqlError(SqlState.DEADLOCK_DETECTED, "deadlock detected")
+            .withHint("Retry the transaction. Transactions that take their locks in the same order do not deadlock.");
+
+    /** The current state of a wait. */
+    interface Wait {
+        Stream<LockId> streamAwaitedLocks();
+
+        /** Returns the locks that cannot be released before the wait ends. */
+        default Stream<LockId> streamHeldLocks(Session session) {
+            return session.streamHeldLocks();
+        }
+
+        /** A transaction of one request is never the victim: each cycle also contains one with several requests. */
+        default boolean isAbortable() {
+            return true;
+        }
+    }
+
+    private final Session session;
+    private final EventLoop loop;
+    private final Wait wait;
+    private final UUID waitId;
+    private final long startMicros;
+    private Cancellable timer;
+    private long previousSequence;
+    private boolean isCancelled;
+
+    /** Starts reporting {@code wait}, which began {@code elapsedNanos} ago. Cancel the reporter when the wait ends. */
+    LockWaitReporter(Session session, long elapsedNanos, Wait wait) {
+        this.session = session;
+        this.loop = session.lane().loop();
+        this.wait = wait;
+        this.waitId = new UUID(loop.random().nextLong(), loop.random().nextLong());
+        this.startMicros = loop.wallClockMicros() - NANOSECONDS.toMicros(elapsedNanos);
+        this.timer = loop.schedule(FIRST_REPORT_DELAY_NANOS - elapsedNanos, this::sendReport);
+    }
+
+    /** Reports a wait for {@code lock} until {@code acquisition} completes, and returns the same outcome. */
+    static CompletableFuture<Void> reportUntil(Session session, LockId lock, CompletableFuture<Void> acquisition) {
+        LockWaitReporter reporter = new LockWaitReporter(session, 0, () -> Stream.of(lock));
+        return acquisition.whenComplete((_, _) -> reporter.cancel());
+    }
+
+    @Override
+    public void cancel() {
+        isCancelled = true;
+        timer.cancel();
+    }
+
+    private void sendReport() {
+        Set<LockId> heldLocks = wait.streamHeldLocks(session).collect(ImmutableSet.toImmutableSet());
+        if (heldLocks.isEmpty()) {
+            scheduleReport();
+            return;
+        }
+        ControllerMessage.ReportLockWait report = new ControllerMessage.ReportLockWait(
+                waitId,
+                startMicros,
+                wait.isAbortable(),
+                heldLocks,
+                wait.streamAwaitedLocks().collect(ImmutableSet.toImmutableSet()),
+                previousSequence);
+        session.lane().controller().reportLockWait(report, this::handleStatus, _ -> scheduleReport());
+    }
+
+    private void handleStatus(ControllerMessage.LockWaitStatus status) {
+        previousSequence = status.sequence();
+        if (status.isDeadlockVictim() && !isCancelled) {
+            session.cancellation().cancel(DEADLOCK);
+        } else {
+            scheduleReport();
+        }
+    }
+
+    private void scheduleReport() {
+        if (!isCancelled && session.cancellation().reason() == null) {
+            timer = loop.schedule(REPORT_INTERVAL_NANOS, this::sendReport);
+        }
+    }
+}

@@ -1,0 +1,342 @@
+package io.lockstep.testing.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.ControllerMessage;
+import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.testing.simulator.SqlClient.Response;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How long locks last, and how deadlocks end. Four nodes hold the data, and clients use three further ones. */
+class LockSimulationTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(3);
+    private static final int SHARD_COUNT = 3;
+    private static final int FIRST_GATEWAY_ID = 4;
+    private static final String PER_KEY = "SET lockstep.atomicity = 'per_key'";
+
+    private final SimulationLogFilter logFilter = SimulationLogFilter.install();
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            simulation,
+            FIRST_GATEWAY_ID + 3,
+            new ClusterSettings(SHARD_COUNT, 3, 1, 0, 1, 2, 300),
+            nodeId -> nodeId < FIRST_GATEWAY_ID ? List.of(Role.values()) : List.of(Role.GATEWAY));
+    private SqlClient first;
+    private SqlClient second;
+    private SqlClient third;
+
+    @BeforeEach
+    void startCluster() {
+        cluster.startNodesAndWait();
+        for (String table : List.of("customers", "products")) {
+            cluster.executeSql(
+                    0,
+                    PER_KEY,
+                    "CREATE TABLE " + table + " (id int PRIMARY KEY, total int)",
+                    "INSERT INTO " + table + " VALUES (1, 0), (2, 0), (3, 0)");
+        }
+        first = new SqlClient(cluster, FIRST_GATEWAY_ID);
+        second = new SqlClient(cluster, FIRST_GATEWAY_ID + 1);
+        third = new SqlClient(cluster, FIRST_GATEWAY_ID + 2);
+    }
+
+    @AfterEach
+    void removeLogFilter() {
+        logFilter.close();
+    }
+
+    @Test
+    void lockOutlastsAnyDelayOfItsClientAndBlocksNoUnrelatedTable() {
+        execute(first, "BEGIN", "SELECT total FROM customers WHERE id = 1 FOR UPDATE");
+        CompletableFuture<Response> waiter = sendRequest(second, createIncrement("customers", 1));
+        execute(third, createIncrement("products", 1));
+
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(waiter).isNotDone();
+        execute(first, createIncrement("customers", 1), "COMMIT");
+        assertThat(awaitResponse(waiter).results()).containsExactly(List.of("2"));
+    }
+
+    @Test
+    void idleInTransactionTimeoutReleasesTheLock() {
+        execute(first, "SET idle_in_transaction_session_timeout = '7s'", "BEGIN", createIncrement("customers", 1));
+
+        assertThat(execute(second, createIncrement("customers", 1))).containsExactly("1");
+        assertThat(first.isClosed()).isTrue();
+    }
+
+    @Test
+    void clientThatDisconnectsDuringAWaitReleasesItsLock() {
+        execute(first, "BEGIN", createIncrement("customers", 1));
+        execute(second, "BEGIN", createIncrement("products", 1));
+        var _ = sendRequest(second, createIncrement("customers", 1));
+
+        second.close();
+
+        assertThat(execute(third, createIncrement("products", 1))).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lock_timeout, 55P03", "statement_timeout, 57014"})
+    void timeoutEndsEveryKindOfWaitAndKeepsTheLocksBeforeTheSavepoint(String setting, String sqlState) {
+        execute(first, "BEGIN", createIncrement("customers", 1));
+        execute(second, PER_KEY, "SET " + setting + " = '1500ms'");
+        assertThat(awaitResponse(sendRequest(second, createIncrement("customers", 1)))
+                        .sqlState())
+                .isEqualTo(sqlState);
+        assertThat(awaitResponse(sendRequest(second, createBulkUpsert("customers")))
+                        .message())
+                .contains(setting.replace('_', ' '));
+        execute(second, "BEGIN", createIncrement("products", 1), "SAVEPOINT s");
+        CompletableFuture<Response> waiter = sendRequest(third, createIncrement("products", 1));
+
+        assertThat(awaitResponse(sendRequest(second, createIncrement("customers", 1)))
+                        .sqlState())
+                .isEqualTo(sqlState);
+
+        execute(second, "ROLLBACK TO s", "COMMIT");
+        assertThat(awaitResponse(waiter).results()).containsExactly(List.of("2"));
+    }
+
+    @Test
+    void crashOfTheGatewayReleasesItsLocksAndItsQueuePositions() {
+        execute(first, "BEGIN", createIncrement("customers", 1));
+        for (int index = 0; index < 5; index++) {
+            var _ = sendRequest(new SqlClient(cluster, FIRST_GATEWAY_ID), "BEGIN", createIncrement("customers", 1));
+        }
+
+        simulation.node(FIRST_GATEWAY_ID).crash();
+
+        assertThat(execute(second, createIncrement("customers", 1))).containsExactly("1");
+    }
+
+    @Test
+    void transactionOfAPartitionedGatewayCommitsNothingOnceItHasLostOneLock() {
+        execute(
+                first,
+                PER_KEY,
+                "BEGIN",
+                "SELECT total FROM customers WHERE id = 1 FOR UPDATE",
+                createIncrement("customers", 2));
+        simulation.network().partition(List.of(FIRST_GATEWAY_ID), cluster.nodeIds());
+        execute(second, createIncrement("customers", 1));
+        simulation.network().heal();
+
+        assertThat(awaitResponse(sendRequest(first, "COMMIT")).sqlState()).isEqualTo("40001");
+        assertThat(readTotals("customers")).containsExactly("1", "0", "0");
+    }
+
+    @Test
+    void transactionThatOnlyLockedFailsAfterAFailover() {
+        execute(first, "BEGIN", "SELECT total FROM customers WHERE id = 1 FOR UPDATE");
+
+        simulation.node(getLeaderId(1)).crash();
+
+        assertThat(awaitResponse(sendRequest(first, "COMMIT")).sqlState()).isEqualTo("40001");
+    }
+
+    @Test
+    void drainOfTheLeaderWaitsForTheOpenTransaction() {
+        int leaderId = getLeaderId(1);
+        execute(first, "BEGIN", createIncrement("customers", 1));
+        CompletableFuture<Response> waiter = sendRequest(second, createIncrement("customers", 1));
+
+        execute(third, "ALTER SYSTEM SET drain_node = " + leaderId);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(waiter).isNotDone();
+        execute(first, "COMMIT");
+        assertThat(awaitResponse(waiter).results()).containsExactly(List.of("2"));
+        cluster.waitUntil(TIMEOUT, () -> getLeaderId(1) == leaderId ? "the leadership has not moved" : "");
+    }
+
+    @Test
+    void oppositeTableOrderUnderOneValueHasOneVictim() {
+        execute(first, "BEGIN", createIncrement("customers", 1));
+        execute(second, "BEGIN", createIncrement("products", 1));
+        CompletableFuture<Response> singleRequest =
+                sendRequest(third, createIncrement("products", 1), createIncrement("customers", 1));
+
+        assertSecondIsVictim(createIncrement("products", 1), createIncrement("customers", 1));
+
+        assertThat(awaitResponse(singleRequest).results()).containsExactly(List.of("2"), List.of("2"));
+    }
+
+    @Test
+    void cycleOfThreeGatewaysHasOneVictimDespiteAControllerFailover() {
+        List<SqlClient> clients = List.of(first, second, third);
+        for (int index = 0; index < clients.size(); index++) {
+            execute(clients.get(index), "BEGIN", "SELECT pg_advisory_xact_lock(" + index + ")");
+        }
+        List<CompletableFuture<Response>> outcomes = IntStream.range(0, clients.size())
+                .mapToObj(index -> sendRequest(
+                        clients.get(index),
+                        "SELECT pg_advisory_xact_lock(" + (index + 1) % clients.size() + ")",
+                        "COMMIT"))
+                .toList();
+        List<Integer> leaderIds = new ArrayList<>();
+        simulation.network().setInterceptor((_, destination, message) -> {
+            if (message.toString().contains(ControllerMessage.ReportLockWait.class.getSimpleName())) {
+                leaderIds.add(destination.nodeId());
+            }
+            return message;
+        });
+        simulation.runUntil(() -> leaderIds.size() > clients.size(), TIMEOUT);
+
+        simulation.node(leaderIds.getLast()).crash();
+
+        assertThat(outcomes).map(outcome -> awaitResponse(outcome).sqlState()).containsExactly(null, null, "40P01");
+    }
+
+    @Test
+    void oppositeKeyOrderCommitsOneTransactionAndNothingOfTheOther() {
+        execute(first, PER_KEY, "BEGIN", createIncrement("products", 1));
+        execute(second, PER_KEY, "BEGIN", createIncrement("products", 2));
+
+        assertSecondIsVictim(createIncrement("products", 2), createIncrement("products", 1));
+
+        assertThat(readTotals("products")).containsExactly("1", "1", "0");
+    }
+
+    @Test
+    void cycleThroughAnAdvisoryLockHasOneVictim() {
+        execute(first, "BEGIN", "SELECT pg_advisory_xact_lock(1)");
+        execute(second, "BEGIN", createIncrement("products", 1));
+
+        assertSecondIsVictim(createIncrement("products", 1), "SELECT pg_advisory_xact_lock(1)");
+    }
+
+    @Test
+    void cycleThroughATableLockHasOneVictim() {
+        execute(first, "BEGIN", "ALTER TABLE customers ADD note text", createIncrement("customers", 1));
+        execute(second, "BEGIN", createIncrement("products", 1));
+
+        assertSecondIsVictim(createIncrement("products", 1), createIncrement("customers", 1));
+    }
+
+    @Test
+    void batchOfABulkWriteIsNeverTheVictim() {
+        int laterKey = IntStream.range(4, 300)
+                .filter(key -> getShardId(key) == getShardId(1))
+                .findFirst()
+                .orElseThrow();
+        execute(first, PER_KEY, "BEGIN", createIncrement("products", laterKey));
+        CompletableFuture<Response> bulkWrite = sendRequest(second, PER_KEY, createBulkUpsert("products"));
+
+        assertThat(awaitResponse(sendRequest(first, createIncrement("products", 1)))
+                        .sqlState())
+                .isEqualTo("40P01");
+        assertThat(awaitResponse(bulkWrite).message()).isNull();
+    }
+
+    @Test
+    void pipelinedStatementsLockTheirKeysInOrder() {
+        execute(first, PER_KEY, "BEGIN", createIncrement("products", 1));
+        CompletableFuture<Response> waiter =
+                sendRequest(second, PER_KEY, "BEGIN", createIncrement("products", 1), createIncrement("products", 2));
+
+        execute(first, createIncrement("products", 2), "COMMIT");
+
+        assertThat(awaitResponse(waiter).message()).isNull();
+    }
+
+    @Test
+    void errorOfTheEarliestFailedStatementIsReported() {
+        execute(first, "BEGIN", createIncrement("products", 1));
+        execute(second, PER_KEY, "SET lock_timeout = 100", "BEGIN", createIncrement("products", 2));
+
+        assertThat(awaitResponse(sendRequest(
+                                second, createIncrement("products", 1), "INSERT INTO products VALUES (2, 0)"))
+                        .sqlState())
+                .isEqualTo("55P03");
+    }
+
+    @Test
+    void movedRowStaysUnderItsOldKeyIfTheCommitOfItsNewKeyIsLost() {
+        execute(first, PER_KEY, "BEGIN", "UPDATE products SET id = 4 WHERE id = 1");
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof ShardMessage.Request request
+                                && request.operation() instanceof Operation.Execute execute
+                                && execute.mode() == Operation.Mode.COMMIT
+                                && Arrays.equals(execute.shardKeys().getFirst(), KeyCodec.encodeValue(4L))
+                        ? null
+                        : message);
+
+        assertThat(cluster.executeAndWait(first, Duration.ofMinutes(2), "COMMIT")
+                        .sqlState())
+                .isEqualTo("08007");
+        assertThat(execute(second, createIncrement("products", 1))).containsExactly("1");
+    }
+
+    /** Sends each statement with COMMIT. The second one closes the cycle. */
+    private void assertSecondIsVictim(String firstStatement, String secondStatement) {
+        CompletableFuture<Response> survivor = sendRequest(first, firstStatement, "COMMIT");
+        CompletableFuture<Response> victim = sendRequest(second, secondStatement, "COMMIT");
+        simulation.runUntil(victim::isDone, DETECTION_TIMEOUT);
+
+        assertThat(awaitResponse(victim).sqlState()).isEqualTo("40P01");
+        assertThat(awaitResponse(survivor).message()).isNull();
+    }
+
+    /** Sends {@code statements}, and lets them reach their locks. */
+    private CompletableFuture<Response> sendRequest(SqlClient client, String... statements) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        client.execute(
+                Arrays.stream(statements).map(SqlClient.Statement::new).toList(),
+                SqlClient.NO_TIMEOUT,
+                response::complete);
+        simulation.runFor(Duration.ofMillis(50));
+        return response;
+    }
+
+    private Response awaitResponse(CompletableFuture<Response> response) {
+        simulation.runUntil(response::isDone, TIMEOUT);
+        return response.join();
+    }
+
+    private List<String> execute(SqlClient client, String... statements) {
+        Response response = awaitResponse(sendRequest(client, statements));
+        assertThat(response.message()).isNull();
+        return response.results().getLast();
+    }
+
+    private List<String> readTotals(String table) {
+        return cluster.executeWithRetries("SELECT total FROM " + table + " ORDER BY id");
+    }
+
+    private int getLeaderId(long key) {
+        return Integer.parseInt(
+                execute(third, "SELECT leader_node_id FROM lockstep.shards WHERE shard_id = " + getShardId(key))
+                        .getFirst());
+    }
+
+    private static int getShardId(long key) {
+        return KeyCodec.partitionOfValue(key, SHARD_COUNT);
+    }
+
+    private static String createIncrement(String table, int key) {
+        return "UPDATE %s SET total = total + 1 WHERE id = %d RETURNING total".formatted(table, key);
+    }
+
+    private static String createBulkUpsert(String table) {
+        return "INSERT INTO " + table + " SELECT id, 0 FROM generate_series(1, 300) id ON CONFLICT DO NOTHING";
+    }
+}
