@@ -10,6 +10,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.CutCodec;
+import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
@@ -20,11 +21,13 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Follows the controller's log into the {@link ClusterView}, relays it to child nodes, and sends heartbeats upward. */
@@ -34,28 +37,40 @@ final class ClusterFeed {
     private static final long MIN_HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
     private static final long CATCH_UP_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
+    private record StatusKey(int nodeId, boolean isComplete) {}
+
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final Network network;
     private final MutableClusterView view;
-    private final Supplier<NodeStatus> statusSource;
+    private final Supplier<NodeStatus> completeStatusSource;
+    private final Function<Set<Long>, NodeStatus> buildStatusSource;
     private final FeedPublisher publisher;
     private final Upstream upstream;
-    private final Map<Integer, NodeStatus> unsentStatuses = new LinkedHashMap<>();
+    private final Map<StatusKey, NodeStatus> unsentStatuses = new LinkedHashMap<>();
+    private final Set<Long> buildingDataflowIds = new HashSet<>();
     private Cancellable heartbeatTimer = Cancellable.NONE;
     private long schemaChangeNanos;
+    private long nextCompleteStatusNanos;
     private long nextCatchUpNanos;
 
-    ClusterFeed(Endpoint endpoint, Network network, MutableClusterView view, Supplier<NodeStatus> statusSource) {
+    ClusterFeed(
+            Endpoint endpoint,
+            Network network,
+            MutableClusterView view,
+            Supplier<NodeStatus> completeStatusSource,
+            Function<Set<Long>, NodeStatus> buildStatusSource) {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
         this.network = network;
         this.view = view;
-        this.statusSource = statusSource;
+        this.completeStatusSource = completeStatusSource;
+        this.buildStatusSource = buildStatusSource;
         this.publisher =
                 new FeedPublisher(endpoint, view.metadata(), view.latestCut(), view::findCut, view::viewBacklog);
         this.upstream = new Upstream(loop);
         this.schemaChangeNanos = loop.nowNanos();
+        this.nextCompleteStatusNanos = loop.nowNanos();
         this.nextCatchUpNanos = loop.nowNanos();
         registerAddresses(view.metadata().nodes().values());
         updateParents();
@@ -63,7 +78,7 @@ final class ClusterFeed {
     }
 
     void onHeartbeat(int nodeId, Heartbeat heartbeat) {
-        heartbeat.statuses().forEach(status -> unsentStatuses.put(status.nodeId(), status));
+        heartbeat.statuses().forEach(this::enqueueStatus);
         publisher.answerHeartbeat(nodeId, heartbeat, upstream.getAgeNanos());
     }
 
@@ -117,11 +132,19 @@ final class ClusterFeed {
     private void publishMetadata(ClusterMetadata metadata, List<MetadataDelta> deltas) {
         ClusterMetadata previous = view.metadata();
         view.publishMetadata(metadata);
+        List<Long> addedIds = deltas.stream()
+                .flatMap(delta -> delta.dataflows().stream())
+                .filter(dataflow -> !previous.dataflows().containsKey(dataflow.id())
+                        && !dataflow.definition().isChangeFeed())
+                .map(Dataflow::id)
+                .toList();
+        buildingDataflowIds.addAll(addedIds);
+        buildingDataflowIds.removeIf(id -> {
+            Dataflow dataflow = metadata.dataflows().get(id);
+            return dataflow == null || dataflow.state() != Dataflow.State.BUILDING;
+        });
         boolean schemaChanged =
-                metadata.catalog().version() != previous.catalog().version()
-                        || deltas.stream()
-                                .flatMap(delta -> delta.dataflows().stream())
-                                .anyMatch(dataflow -> !previous.dataflows().containsKey(dataflow.id()));
+                metadata.catalog().version() != previous.catalog().version() || !addedIds.isEmpty();
         if (schemaChanged) {
             schemaChangeNanos = loop.nowNanos();
         }
@@ -165,8 +188,21 @@ final class ClusterFeed {
         heartbeatTimer = loop.schedule(delayNanos, this::sendHeartbeats);
     }
 
+    private void enqueueStatus(NodeStatus status) {
+        unsentStatuses.put(new StatusKey(status.nodeId(), status.isComplete()), status);
+    }
+
+    /** The frequent heartbeats after a schema change must not grow with the number of views. */
+    private NodeStatus createStatus() {
+        if (loop.nowNanos() - nextCompleteStatusNanos < 0) {
+            return buildStatusSource.apply(buildingDataflowIds);
+        }
+        nextCompleteStatusNanos = loop.nowNanos() + HEARTBEAT_INTERVAL_NANOS / 2;
+        return completeStatusSource.get();
+    }
+
     private void sendHeartbeats() {
-        unsentStatuses.put(endpoint.address().nodeId(), statusSource.get());
+        enqueueStatus(createStatus());
         List<NodeStatus> statuses = List.copyOf(unsentStatuses.values());
         unsentStatuses.clear();
         Address healthyParent = upstream.findHealthyParent();

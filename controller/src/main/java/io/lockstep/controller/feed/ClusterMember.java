@@ -199,7 +199,8 @@ public final class ClusterMember {
                 endpoint,
                 runtime.network(),
                 view,
-                () -> reporter.createStatus(incarnation, loopDelay.getAverageNanos()));
+                () -> reporter.createCompleteStatus(incarnation, loopDelay.getAverageNanos()),
+                buildingIds -> reporter.createBuildStatus(incarnation, loopDelay.getAverageNanos(), buildingIds));
         feed.onUpdate(sender, update);
         session = new Session(view, feed, reporter);
         saveIdentity(ClusterIdentity.create(runtime.nodeId(), metadata));

@@ -15,6 +15,7 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -82,13 +83,31 @@ final class NodeReporter implements StatusReporter {
         return caughtUpConditions.stream().allMatch(BooleanSupplier::getAsBoolean);
     }
 
-    NodeStatus createStatus(long incarnation, long loopDelayNanos) {
+    NodeStatus createCompleteStatus(long incarnation, long loopDelayNanos) {
         catchUp.update(
                 loop.nowNanos(),
                 view.isConnected(),
                 haveRolesRecovered(),
                 () -> view.computeLagMicros(
                         Math.min(findOldestAppliedCut(Role.PROJECTOR), findOldestAppliedCut(Role.VIEW))));
+        return createStatus(incarnation, loopDelayNanos, /* isComplete= */ true, this::listProgress);
+    }
+
+    /** Returns a status with only what a schema change waits for. */
+    NodeStatus createBuildStatus(long incarnation, long loopDelayNanos, Set<Long> buildingIds) {
+        return createStatus(
+                incarnation,
+                loopDelayNanos,
+                /* isComplete= */ false,
+                () -> buildingIds.isEmpty()
+                        ? List.of()
+                        : listProgress().stream()
+                                .filter(replica -> buildingIds.contains(replica.dataflowId()))
+                                .toList());
+    }
+
+    private NodeStatus createStatus(
+            long incarnation, long loopDelayNanos, boolean isComplete, Supplier<List<ReplicaProgress>> replicas) {
         long cutNumber = view.latestCut().number();
         return new NodeStatus(
                 endpoint.address().nodeId(),
@@ -96,7 +115,8 @@ final class NodeReporter implements StatusReporter {
                 ++statusSequence,
                 isCaughtUp(),
                 cutNumber,
-                listProgress(),
+                isComplete,
+                replicas.get(),
                 loopDelayNanos);
     }
 

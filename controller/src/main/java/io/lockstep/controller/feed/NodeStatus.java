@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param sequence orders the statuses of one incarnation
  * @param cutNumber the latest cut that the node's feed has published
+ * @param isComplete whether {@code replicas} has all replicas of the node, or only those of building dataflows
  * @param loopDelayNanos how long a task has recently waited for the node's event loops, on average
  */
 public record NodeStatus(
@@ -16,5 +17,6 @@ public record NodeStatus(
         long sequence,
         boolean caughtUp,
         long cutNumber,
+        boolean isComplete,
         List<ReplicaProgress> replicas,
         long loopDelayNanos) {}

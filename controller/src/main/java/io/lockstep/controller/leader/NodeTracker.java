@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
@@ -21,7 +22,11 @@ public final class NodeTracker {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTracker.class);
     private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
-    private record ReplicaKey(long dataflowId, Role role, int partition) {}
+    private record ReplicaKey(long dataflowId, Role role, int partition) {
+        ReplicaKey(ReplicaProgress replica) {
+            this(replica.dataflowId(), replica.role(), replica.partition());
+        }
+    }
 
     private final Map<Integer, Observation> observations = new HashMap<>();
     private final MetadataEditor metadata;
@@ -35,20 +40,23 @@ public final class NodeTracker {
         return node != null && node.isLive();
     }
 
-    /** Returns the latest status that this leader has received from the current process of {@code nodeId}. */
+    /** Returns the latest complete status that this leader has received from the current process of {@code nodeId}. */
     public @Nullable NodeStatus findStatus(int nodeId) {
-        return getObservation(nodeId).status;
+        IndexedStatus complete = getObservation(nodeId).complete;
+        return complete == null ? null : complete.status;
     }
 
     public @Nullable ReplicaProgress findProgress(int nodeId, long dataflowId, Role role, int partition) {
-        Observation observation = getObservation(nodeId);
-        if (observation.progress.isEmpty() && observation.status != null) {
-            for (ReplicaProgress replica : observation.status.replicas()) {
-                observation.progress.put(
-                        new ReplicaKey(replica.dataflowId(), replica.role(), replica.partition()), replica);
-            }
-        }
-        return observation.progress.get(new ReplicaKey(dataflowId, role, partition));
+        ReplicaKey key = new ReplicaKey(dataflowId, role, partition);
+        IndexedStatus source = getObservation(nodeId).findStatusOf(key);
+        return source == null ? null : source.findProgress(key);
+    }
+
+    /** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */
+    public long getKnownCut(int nodeId, ReplicaProgress progress) {
+        return requireNonNull(getObservation(nodeId).findStatusOf(new ReplicaKey(progress)))
+                .status
+                .cutNumber();
     }
 
     long getSilenceNanos(int nodeId) {
@@ -84,9 +92,12 @@ public final class NodeTracker {
             return;
         }
         Observation observation = getObservation(status.nodeId());
-        if (observation.status == null || status.sequence() > observation.status.sequence()) {
-            observation.status = status;
-            observation.progress.clear();
+        IndexedStatus received = new IndexedStatus(status);
+        if (status.isComplete() && received.isNewerThan(observation.complete)) {
+            observation.complete = received;
+        }
+        if (received.isNewerThan(observation.latest)) {
+            observation.latest = received;
             observation.silenceNanos = 0;
         }
     }
@@ -109,8 +120,8 @@ public final class NodeTracker {
 
     boolean haveLiveNodesReached(long cutNumber) {
         for (ClusterNode node : metadata.current().nodes().values()) {
-            NodeStatus status = findStatus(node.nodeId());
-            if (node.isLive() && (status == null || status.cutNumber() < cutNumber)) {
+            IndexedStatus latest = getObservation(node.nodeId()).latest;
+            if (node.isLive() && (latest == null || latest.status.cutNumber() < cutNumber)) {
                 return false;
             }
         }
@@ -121,14 +132,41 @@ public final class NodeTracker {
         return observations.computeIfAbsent(nodeId, _ -> new Observation());
     }
 
-    private static final class Observation {
-        /** An index of {@code status}, built on first use. */
-        final Map<ReplicaKey, ReplicaProgress> progress = new HashMap<>();
+    private static final class IndexedStatus {
+        final NodeStatus status;
+        /** Built on first use. */
+        private final Map<ReplicaKey, ReplicaProgress> progress = new HashMap<>();
+
+        IndexedStatus(NodeStatus status) {
+            this.status = status;
+        }
+
+        boolean isNewerThan(@Nullable IndexedStatus other) {
+            return other == null || status.sequence() > other.status.sequence();
+        }
 
         @Nullable
-        NodeStatus status;
+        ReplicaProgress findProgress(ReplicaKey key) {
+            if (progress.isEmpty()) {
+                status.replicas().forEach(replica -> progress.put(new ReplicaKey(replica), replica));
+            }
+            return progress.get(key);
+        }
+    }
+
+    private static final class Observation {
+        @Nullable
+        IndexedStatus latest;
+
+        @Nullable
+        IndexedStatus complete;
 
         long silenceNanos;
+
+        @Nullable
+        IndexedStatus findStatusOf(ReplicaKey key) {
+            return latest != null && latest.findProgress(key) != null ? latest : complete;
+        }
 
         Liveness computeLiveness(Liveness previous, long deadTimeoutNanos) {
             if (silenceNanos > deadTimeoutNanos) {
@@ -137,10 +175,10 @@ public final class NodeTracker {
             if (silenceNanos > DOWN_TIMEOUT_NANOS) {
                 return previous == Liveness.DEAD ? Liveness.DEAD : Liveness.DOWN;
             }
-            if (status == null) {
+            if (latest == null) {
                 return previous;
             }
-            return status.caughtUp() ? Liveness.UP : Liveness.RECOVERING;
+            return latest.status.caughtUp() ? Liveness.UP : Liveness.RECOVERING;
         }
     }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
@@ -206,13 +208,14 @@ public final class SystemViews {
     }
 
     private static Stream<Object[]> listBuilds(ClusterMetadata metadata, ClusterStatus status) {
+        ImmutableListMultimap<Long, ClusterStatus.Replica> replicas =
+                Multimaps.index(status.replicas(), replica -> replica.progress().dataflowId());
         return metadata.dataflows().values().stream()
                 .filter(dataflow -> !dataflow.definition().isChangeFeed())
                 .map(dataflow -> {
-                    Collection<ReplicaProgress> leadingReplicas = status.replicas().stream()
+                    Collection<ReplicaProgress> leadingReplicas = replicas.get(dataflow.id()).stream()
                             .map(ClusterStatus.Replica::progress)
-                            .filter(progress ->
-                                    progress.dataflowId() == dataflow.id() && progress.role() == Role.PROJECTOR)
+                            .filter(progress -> progress.role() == Role.PROJECTOR)
                             .collect(Collectors.toMap(
                                     ReplicaProgress::partition,
                                     progress -> progress,
@@ -228,14 +231,14 @@ public final class SystemViews {
                             leadingReplicas.stream()
                                     .mapToLong(ReplicaProgress::rowsTotal)
                                     .sum(),
-                            describeFailure(dataflow, status));
+                            describeFailure(replicas.get(dataflow.id())));
                 });
     }
 
-    private static @Nullable String describeFailure(Dataflow dataflow, ClusterStatus status) {
-        for (ClusterStatus.Replica replica : status.replicas()) {
+    private static @Nullable String describeFailure(List<ClusterStatus.Replica> replicas) {
+        for (ClusterStatus.Replica replica : replicas) {
             SqlError failure = replica.progress().failure();
-            if (failure != null && replica.progress().dataflowId() == dataflow.id()) {
+            if (failure != null) {
                 return "node " + replica.nodeId() + ": " + failure.message();
             }
         }

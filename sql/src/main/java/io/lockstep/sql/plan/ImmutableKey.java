@@ -20,7 +20,7 @@ public record ImmutableKey(List<Integer> columns, SqlError error) {
             .error();
 
     public static ImmutableKey of(Catalog catalog, Table table) {
-        for (Table child : catalog.tables()) {
+        for (Table child : catalog.listReferencingTables(table.id())) {
             for (ForeignKey key : child.foreignKeys()) {
                 if (key.parentTableId() == table.id() && !key.isLocal(child)) {
                     return new ImmutableKey(table.primaryKey(), createReferenceError(table, key, child));

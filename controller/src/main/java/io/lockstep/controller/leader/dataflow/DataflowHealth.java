@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.NodeTracker;
@@ -65,9 +63,7 @@ public final class DataflowHealth {
         for (int nodeId : Iterables.filter(dataflow.viewNodeIds().get(partition), nodes::isLive)) {
             ReplicaProgress progress = nodes.findProgress(nodeId, dataflow.id(), Role.VIEW, partition);
             if (progress != null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
-                positions.add(new ViewPosition(
-                        progress.appliedCut(),
-                        requireNonNull(nodes.findStatus(nodeId)).cutNumber()));
+                positions.add(new ViewPosition(progress.appliedCut(), nodes.getKnownCut(nodeId, progress)));
             }
         }
         positions.sort(Comparator.comparingLong(ViewPosition::lagCuts));
@@ -115,7 +111,7 @@ public final class DataflowHealth {
                                         progress.failure().message())));
             } else if (progress != null && progress.appliedCut() != ReplicaProgress.NO_CUT) {
                 initializedCount++;
-                long lagCuts = requireNonNull(nodes.findStatus(nodeId)).cutNumber() - progress.appliedCut();
+                long lagCuts = nodes.getKnownCut(nodeId, progress) - progress.appliedCut();
                 caughtUpCount += lagCuts <= maxLagCuts ? 1 : 0;
             }
         }

@@ -1,0 +1,146 @@
+package io.lockstep.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.lockstep.controller.leader.dataflow.CatalogUpgrade;
+import io.lockstep.controller.leader.dataflow.MissingDataflows;
+import io.lockstep.controller.state.ControllerEntry;
+import io.lockstep.controller.state.ControllerState;
+import io.lockstep.controller.state.LedgerRecord;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.Dataflow;
+import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.analyzer.Analyzer;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.catalog.TableLock;
+import io.lockstep.sql.catalog.View;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.parser.SqlParser;
+import io.lockstep.sql.plan.BoundStatement;
+import io.lockstep.sql.plan.Command;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.SortKey;
+import io.lockstep.sql.type.SqlType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The upgrade of a cluster that was stopped in the middle of schema changes. */
+class CatalogUpgradeTest {
+    private final Simulation simulation = new Simulation(1);
+    private final Cut cut = Cut.createEmpty(0, 0, 0, 1);
+    private final Map<Long, Dataflow> dataflows = new TreeMap<>();
+    private Catalog catalog = Catalog.EMPTY.withSemanticsVersion(0);
+
+    @BeforeEach
+    void createTable() {
+        catalog = catalog.apply(bindChange("CREATE TABLE t (id int PRIMARY KEY, name text)"));
+    }
+
+    @Test
+    void oneEntryDropsOnlyTheDataflowsThatCallAChangedFunction() {
+        long unchangedId = createView("unchanged", "SELECT id, upper(name) FROM t");
+        createView("changed", "SELECT id, quote_ident(name) FROM t");
+        createView("derived", "SELECT * FROM changed");
+
+        ControllerState upgraded = upgrade(List.of());
+
+        assertThat(upgraded.metadata().dataflows()).containsOnlyKeys(unchangedId);
+        assertThat(CatalogUpgrade.isNeeded(upgraded.metadata())).isFalse();
+        assertThat(upgraded.cuts().latestCut().catalogVersion())
+                .isEqualTo(upgraded.metadata().catalog().version());
+    }
+
+    @Test
+    void pendingChangeIsCompletedAndItsViewBuiltLater() {
+        int viewId = catalog.nextId();
+        LedgerRecord.Build build = new LedgerRecord.Build(
+                new UUID(0, 1),
+                bindChange("CREATE MATERIALIZED VIEW v AS SELECT id FROM t"),
+                viewId,
+                List.of(),
+                List.of(),
+                0);
+        catalog = catalog.reserveIds(1);
+
+        ControllerState upgraded = upgrade(List.of(build));
+
+        assertThat(upgraded.ledger().list(LedgerRecord.Build.class)).isEmpty();
+        assertThat(MissingDataflows.listIndexIds(upgraded.metadata())).containsExactly(viewId);
+    }
+
+    @Test
+    void rollbackRestoresReboundDefinitions() {
+        Expression literal = new Expression.Literal("a", SqlType.TEXT);
+        Function<String, Expression> createCall =
+                signature -> new Expression.Call(signature, List.of(literal, literal), SqlType.BOOLEAN);
+        TableColumn column = TableColumn.of("id", SqlType.BOOLEAN, true)
+                .withDefault(createCall.apply("~(text,text)#2"), TableColumn.Identity.NONE);
+        catalog = catalog.apply(
+                new CatalogChange.CreateTable(Table.of(0, "dropped", List.of(column), List.of(0)), List.of()));
+        TableLock lock = new TableLock(new UUID(0, 1), 0, 0, List.of(), null);
+        catalog = catalog.apply(new CatalogChange.Provisional(lock, true, bindChange("DROP TABLE dropped")));
+
+        Catalog restored =
+                upgrade(List.of()).metadata().catalog().apply(new CatalogChange.RevertProvisional(lock.ownerId()));
+
+        assertThat(restored.findTable("dropped").columns().getFirst().defaultValue())
+                .isEqualTo(createCall.apply("~(text,text)"));
+    }
+
+    private CatalogChange bindChange(String sql) {
+        BoundStatement bound =
+                new Analyzer(catalog, Map.of(), EvaluationContext.EMPTY).analyze(SqlParser.parse(sql), List.of());
+        return ((Command.Ddl) bound.command()).change();
+    }
+
+    private long createView(String name, String query) {
+        catalog = catalog.apply(bindChange("CREATE MATERIALIZED VIEW " + name + " AS " + query));
+        View view = (View) catalog.findRelation(name);
+        long dataflowId = dataflows.size() + 1L;
+        DataflowDefinition definition = new DataflowDefinition(
+                dataflowId,
+                view.id(),
+                name,
+                view.id(),
+                Plans.inlineViews(Plans.scanView(view), catalog),
+                List.of(SortKey.ascending(0)),
+                false,
+                cut,
+                1,
+                1);
+        dataflows.put(
+                dataflowId, new Dataflow(definition, List.of(List.of(0)), List.of(List.of(0)), 0, Dataflow.NEVER));
+        return dataflowId;
+    }
+
+    private ControllerState upgrade(List<LedgerRecord> records) {
+        GroupPlacement controller = GroupPlacement.create(GroupPlacement.CONTROLLER_GROUP_ID, List.of(0));
+        ControllerState state = new ControllerState(
+                new ClusterMetadata(
+                        1, 1, ClusterSettings.DEFAULT, catalog, Map.of(), controller, List.of(), dataflows, cut),
+                records);
+        List<ControllerEntry> log = new ArrayList<>();
+        Draft draft = new Draft(simulation.node(0).start().loop(0), /* replication= */ null, state, log::add);
+        new CatalogUpgrade(state.metadata(), state.ledger()).applyTo(draft);
+        simulation.runFor(Duration.ofSeconds(1));
+        state.apply((ControllerEntry.Update)
+                ControllerEntry.CODEC.decode(ControllerEntry.CODEC.encode(Iterables.getOnlyElement(log))));
+        return state;
+    }
+}
