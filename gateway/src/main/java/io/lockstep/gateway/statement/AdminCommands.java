@@ -29,6 +29,9 @@ final class AdminCommands {
         if (change == null) {
             return Futures.DONE;
         }
+        if (change instanceof CatalogChange.DropUser(String name) && name.equals(session.user())) {
+            throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+        }
         validateViews(change);
         return session.transaction()
                 .changeSchema(

@@ -155,6 +155,9 @@ class StatementIT extends TwoSessionFixture {
             first.execute("GRANT write TO ann");
             ann.execute(bind("DELETE FROM accounts WHERE id = @"));
             ann.assertFails("42501", "DROP MATERIALIZED VIEW balances");
+
+            first.execute("GRANT admin TO ann");
+            ann.assertFails("55006", "DROP USER ann");
         }
     }
 
