@@ -100,7 +100,7 @@ public final class Gateway {
             backend = new LaneBackend(
                     createLane(index),
                     clients,
-                    new BufferPool(resources.memory().messages()),
+                    new BufferPool(resources.memory().sessions()),
                     new StatementCache(computeStatementCacheBytes()));
             backends[index] = backend;
         }

@@ -1,6 +1,7 @@
 package io.lockstep.pgwire;
 
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.ValueCosts;
 import java.time.ZoneId;
 import java.util.List;
 
@@ -11,6 +12,7 @@ public final class BindMessage {
     private final MessageReader body;
     private String portalName = "";
     private String statementName = "";
+    private int valueBytes;
 
     BindMessage(MessageReader body) {
         this.body = body;
@@ -19,7 +21,22 @@ public final class BindMessage {
     BindMessage readHeader() {
         portalName = body.readString();
         statementName = body.readString();
+        valueBytes = body.remaining();
         return this;
+    }
+
+    /** Returns a copy that stays valid after the dispatch of this message. */
+    public BindMessage detach() {
+        BindMessage detached = new BindMessage(body.detach(valueBytes));
+        detached.portalName = portalName;
+        detached.statementName = statementName;
+        detached.valueBytes = valueBytes;
+        return detached;
+    }
+
+    /** Returns the size of the parameters and formats. */
+    public int valueBytes() {
+        return valueBytes;
     }
 
     public String portalName() {
@@ -30,7 +47,10 @@ public final class BindMessage {
         return statementName;
     }
 
+    /** Decodes the parameters. It charges the work meter, and may be called again after an interruption. */
     public Object[] readParameters(List<SqlType> types, ZoneId timeZone) {
+        body.rewind(valueBytes);
+        ValueCosts.chargeEncodedRow(valueBytes);
         FormatCodes formats = FormatCodes.read(body);
         int count = body.readUnsignedShort();
         formats.checkCount(count, "parameter");
@@ -46,6 +66,7 @@ public final class BindMessage {
                         body.array(), body.skip(length), length, types.get(i), formats.isBinary(i), timeZone);
             }
         }
+        ValueCosts.chargeRow(values);
         return values;
     }
 

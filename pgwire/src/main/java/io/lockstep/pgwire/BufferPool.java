@@ -12,15 +12,15 @@ public final class BufferPool {
     private static final long MAX_POOLED_BYTES = 4 << 20;
 
     private final ArrayDeque<ByteWriter> buffers = new ArrayDeque<>();
-    private final MemoryPool messageMemory;
+    private final MemoryPool sessionMemory;
     private long pooledBytes;
 
     /** Passes from one connection to the next, so it has already grown and is in the CPU cache. */
     private @Nullable ByteWriter spareOutput;
 
-    /** Creates a pool. The loops of a node share {@code messageMemory}. */
-    public BufferPool(MemoryPool messageMemory) {
-        this.messageMemory = messageMemory;
+    /** Creates a pool. The loops of a node share {@code sessionMemory}. */
+    public BufferPool(MemoryPool sessionMemory) {
+        this.sessionMemory = sessionMemory;
     }
 
     ByteWriter acquire() {
@@ -60,11 +60,7 @@ public final class BufferPool {
         }
     }
 
-    boolean tryReserveLargeMessage(int byteCount) {
-        return messageMemory.tryReserve(byteCount);
-    }
-
-    void releaseLargeMessage(int byteCount) {
-        messageMemory.release(byteCount);
+    SessionMemory createSessionMemory() {
+        return new SessionMemory(sessionMemory);
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.pgwire;
 
 import io.lockstep.sql.SqlException;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Decodes the body of a simple or extended query message into a call of a {@link FrontendHandler}. */
 final class FrontendDecoder {
@@ -26,8 +27,7 @@ final class FrontendDecoder {
             }
             case 'S' -> receiver.onSync();
             case 'D', 'C' -> dispatchDescribeOrClose(type == 'D', receiver);
-            case 'Q' -> receiver.onQuery(readLastString());
-            case 'P' -> dispatchParse(receiver);
+            case 'Q', 'P' -> decodeStatement(type).accept(receiver);
             case 'H' -> receiver.onFlush();
             case 'F' -> throw SqlException.unsupported("the FunctionCall message");
             case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
@@ -38,13 +38,18 @@ final class FrontendDecoder {
         return true;
     }
 
-    private void dispatchParse(FrontendHandler receiver) {
+    /** Decodes a Query or Parse message into its call. */
+    Consumer<FrontendHandler> decodeStatement(int type) {
+        if (type == 'Q') {
+            String sql = readLastString();
+            return receiver -> receiver.onQuery(sql);
+        }
         String statementName = body.readString();
         String sql = body.readString();
         int[] parameterTypeOids = new int[body.readUnsignedShort()];
         Arrays.setAll(parameterTypeOids, _ -> body.readInt());
         body.expectEnd();
-        receiver.onParse(statementName, sql, parameterTypeOids);
+        return receiver -> receiver.onParse(statementName, sql, parameterTypeOids);
     }
 
     private void dispatchDescribeOrClose(boolean isDescribe, FrontendHandler receiver) {

@@ -12,21 +12,33 @@ final class InputBuffer {
     /** Returned by {@link #readMessage} until a whole message has arrived. */
     static final int INCOMPLETE = -1;
 
-    private static final int LARGE_MESSAGE_BYTES = 256 << 10;
+    static final int LARGE_MESSAGE_BYTES = 256 << 10;
 
     private static final int MAX_SHORT_BYTES = 4096;
     private static final int MAX_SHORT_REQUEST_COUNT = 2;
 
     private final BufferPool pool;
+    private final SessionMemory memory;
     private @Nullable ByteWriter buffer;
     private int position;
     private int reservedBytes;
 
-    InputBuffer(BufferPool pool) {
+    /** The rest of a message that is discarded as it arrives. */
+    private int skippedBytes;
+
+    private @Nullable SqlException refusal;
+
+    InputBuffer(BufferPool pool, SessionMemory memory) {
+        this.memory = memory;
         this.pool = pool;
     }
 
     void append(ByteBuf bytes) {
+        if (skippedBytes > 0) {
+            int length = Math.min(skippedBytes, bytes.readableBytes());
+            bytes.skipBytes(length);
+            skippedBytes -= length;
+        }
         if (buffer == null) {
             buffer = pool.acquire();
         } else if (position >= size()) {
@@ -44,7 +56,7 @@ final class InputBuffer {
         return buffer == null ? 0 : buffer.size() - position;
     }
 
-    /** Points {@code body} at the next message and returns its type, which is 0 unless {@code hasType}. */
+    /** Points {@code body} at the next message and returns its type, which is 0 unless {@code hasType}. Check {@link #takeRefusal} before reading the body. */
     int readMessage(boolean hasType, int maxLength, MessageReader body) {
         int typeBytes = hasType ? 1 : 0;
         if (buffer == null || size() < typeBytes + Integer.BYTES) {
@@ -60,15 +72,35 @@ final class InputBuffer {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "message of " + length + " bytes exceeds the limit of " + maxLength + " bytes");
         }
+        int type = hasType ? array[position] & 0xFF : 0;
         if (size() < typeBytes + length) {
-            reserveMemory(length);
-            return INCOMPLETE;
+            if (tryReserveMemory()) {
+                return INCOMPLETE;
+            }
+            refusal = memory.createExhaustedError(length, "a message");
+            skippedBytes = typeBytes + length - size();
+            position = buffer.size();
+        } else {
+            body.wrap(array, position + typeBytes + Integer.BYTES, length - Integer.BYTES);
+            position += typeBytes + length;
         }
         releaseReservation();
-        int type = hasType ? array[position] & 0xFF : 0;
-        body.wrap(array, position + typeBytes + Integer.BYTES, length - Integer.BYTES);
-        position += typeBytes + length;
+        if (length > LARGE_MESSAGE_BYTES) {
+            // The message keeps the array, so that it can be decoded off the loop without a copy.
+            int remainingBytes = size();
+            buffer = pool.acquire();
+            buffer.writeBytes(array, position, remainingBytes);
+            position = 0;
+        }
         return type;
+    }
+
+    /** Returns the error for the last message if it was discarded for lack of memory. */
+    @Nullable
+    SqlException takeRefusal() {
+        SqlException taken = refusal;
+        refusal = null;
+        return taken;
     }
 
     /** Points {@code body} at each complete message in turn, without consuming any, until {@code visitor} rejects a type. */
@@ -76,7 +108,7 @@ final class InputBuffer {
         int offset = position;
         while (buffer != null && buffer.size() - offset > Integer.BYTES) {
             int length = MessageReader.getInt(buffer.array(), offset + 1);
-            if (length < Integer.BYTES || length >= buffer.size() - offset) {
+            if (length < Integer.BYTES || length >= buffer.size() - offset || length > LARGE_MESSAGE_BYTES) {
                 return;
             }
             body.wrap(buffer.array(), offset + 1 + Integer.BYTES, length - Integer.BYTES);
@@ -111,22 +143,21 @@ final class InputBuffer {
         return reservedBytes > 0;
     }
 
-    void releaseReservation() {
+    private void releaseReservation() {
         if (reservedBytes > 0) {
-            pool.releaseLargeMessage(reservedBytes);
+            memory.release(reservedBytes);
             reservedBytes = 0;
         }
     }
 
     /** Reserves what has arrived, so that a header alone takes nothing from other clients. */
-    private void reserveMemory(int length) {
+    private boolean tryReserveMemory() {
         if (size() > LARGE_MESSAGE_BYTES) {
-            if (!pool.tryReserveLargeMessage(size() - reservedBytes)) {
-                throw new SqlException(
-                        SqlState.INSUFFICIENT_RESOURCES,
-                        "no memory for a message of " + length + " bytes: too many large messages are in transit");
+            if (!memory.tryReserve(size() - reservedBytes)) {
+                return false;
             }
             reservedBytes = size();
         }
+        return true;
     }
 }

@@ -3,6 +3,7 @@ package io.lockstep.pgwire;
 import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.util.Arrays;
 
 /** A reusable cursor over the body of one frontend message. A malformed body gives SQLSTATE 08P01. */
 public final class MessageReader {
@@ -16,6 +17,22 @@ public final class MessageReader {
         array = bytes;
         position = offset;
         limit = offset + length;
+    }
+
+    /** Returns a reader of the last {@code length} bytes of the message, which stays valid after its dispatch. */
+    MessageReader detach(int length) {
+        MessageReader detached = new MessageReader();
+        if (length > InputBuffer.LARGE_MESSAGE_BYTES) {
+            detached.wrap(array, limit - length, length);
+        } else {
+            detached.wrap(Arrays.copyOfRange(array, limit - length, limit), 0, length);
+        }
+        return detached;
+    }
+
+    /** Moves back to where {@code length} bytes of the message remain. */
+    void rewind(int length) {
+        position = limit - length;
     }
 
     /** Drops the reference to the input buffer, so that an idle connection does not retain it. */

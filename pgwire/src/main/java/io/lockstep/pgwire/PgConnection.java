@@ -7,10 +7,15 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.ValueCosts;
 import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,12 +38,14 @@ public final class PgConnection implements ConnectionHandler {
     private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
     private final Connection connection;
+    private final SessionMemory memory;
     private final InputBuffer input;
     private final OutputBuffer output;
     private final MessageReader body = new MessageReader();
     private final FrontendDecoder decoder = new FrontendDecoder(body);
     private final EventLoop loop;
     private final DispatchQueue queue;
+    private final WorkMeter meter = WorkMeter.getCurrent();
     private @Nullable Cancellable timeout;
     private @Nullable StartupHandshake handshake;
     private @Nullable FrontendHandler handler;
@@ -47,6 +54,7 @@ public final class PgConnection implements ConnectionHandler {
     private @Nullable Runnable idleListener;
     private int messageType;
     private int remainingTurnMessages;
+    private long turnEndUnits;
     private boolean isQueued;
     private boolean isOverloaded;
     private boolean isSkippingUntilSync;
@@ -58,8 +66,9 @@ public final class PgConnection implements ConnectionHandler {
 
     public PgConnection(Connection connection, EventLoop loop, DispatchQueue queue, BufferPool pool, Backend backend) {
         this.connection = connection;
-        this.input = new InputBuffer(pool);
-        this.output = new OutputBuffer(connection, pool);
+        this.memory = pool.createSessionMemory();
+        this.input = new InputBuffer(pool, memory);
+        this.output = new OutputBuffer(connection, pool, memory);
         this.loop = loop;
         this.queue = queue;
         this.timeout = loop.schedule(TIMEOUT_NANOS, connection::close);
@@ -68,6 +77,10 @@ public final class PgConnection implements ConnectionHandler {
 
     public OutputBuffer output() {
         return output;
+    }
+
+    public SessionMemory memory() {
+        return memory;
     }
 
     /** Returns whether the current message waited so long for its turn that new work should be refused. */
@@ -94,14 +107,17 @@ public final class PgConnection implements ConnectionHandler {
     public void peekBinds(Predicate<BindMessage> visitor) {
         MessageReader reader = new MessageReader();
         BindMessage message = new BindMessage(reader);
+        long previousLimit = meter.startBudget();
         try {
             input.peekMessages(
                     reader,
                     type -> type == 'B'
                             ? visitor.test(message.readHeader())
                             : type == 'D' || type == 'E' || type == 'S');
-        } catch (SqlException _) {
-            // The message fails again, and is reported, when it is dispatched.
+        } catch (SqlException | WorkInterruption _) {
+            // The message fails again, or moves off the loop, when it is dispatched.
+        } finally {
+            meter.endBudget(previousLimit);
         }
     }
 
@@ -203,6 +219,13 @@ public final class PgConnection implements ConnectionHandler {
 
     @Override
     public void onWritable() {
+        if (output.isSendingBacklog()) {
+            return;
+        }
+        output.sendBacklog();
+        if (!connection.isWritable()) {
+            return;
+        }
         Runnable listener = drainListener;
         drainListener = null;
         if (listener != null) {
@@ -223,7 +246,7 @@ public final class PgConnection implements ConnectionHandler {
     private void release() {
         isClosed = true;
         cancelTimeout();
-        input.releaseReservation();
+        memory.close();
         FrontendHandler closedHandler = handler;
         handler = null;
         if (closedHandler != null) {
@@ -283,6 +306,7 @@ public final class PgConnection implements ConnectionHandler {
     /** Returns the number of messages dispatched. */
     private int dispatchMessages() {
         int messageCount = 0;
+        turnEndUnits = meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
         isDispatching = true;
         try {
             for (; !isBlocked() && dispatchNextMessage(); messageCount++) {
@@ -312,7 +336,8 @@ public final class PgConnection implements ConnectionHandler {
         if (handshake != null) {
             return continueHandshake(handshake);
         }
-        if (remainingTurnMessages == 0) {
+        if (remainingTurnMessages == 0 || meter.getTotalUnits() > turnEndUnits) {
+            remainingTurnMessages = 0;
             return false;
         }
         int type = input.readMessage(true, MAX_MESSAGE_BYTES, body);
@@ -324,17 +349,22 @@ public final class PgConnection implements ConnectionHandler {
         }
         cancelTimeout();
         remainingTurnMessages--;
+        SqlException refusal = input.takeRefusal();
         if (type == 'X') {
             flushNow();
             close();
         } else if (copyHandler != null) {
-            dispatchCopyMessage(type, copyHandler);
+            dispatchCopyMessage(type, refusal, copyHandler);
         } else if (!isSkippingUntilSync || type == 'S') {
             isSkippingUntilSync = false;
             messageType = type;
             FrontendHandler receiver = requireNonNull(handler);
             try {
-                if (!decoder.tryDispatch(type, receiver)) {
+                if (refusal != null) {
+                    receiver.onError(refusal);
+                } else if ((type == 'Q' || type == 'P') && body.remaining() > InputBuffer.LARGE_MESSAGE_BYTES) {
+                    decodeOffLoop(type, body.detach(body.remaining()));
+                } else if (!decoder.tryDispatch(type, receiver)) {
                     terminate(new SqlError(SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + type));
                 }
             } catch (RuntimeException | StackOverflowError e) {
@@ -342,6 +372,35 @@ public final class PgConnection implements ConnectionHandler {
             }
         }
         return true;
+    }
+
+    private void decodeOffLoop(int type, MessageReader message) {
+        int messageBytes = message.remaining();
+        memory.forceReserve(messageBytes);
+        suspend();
+        Consumer<Consumer<FrontendHandler>> onDecoded = call -> {
+            memory.release(messageBytes);
+            isSuspended = false;
+            FrontendHandler receiver = handler;
+            if (receiver != null) {
+                isDispatching = true;
+                try {
+                    call.accept(receiver);
+                } catch (RuntimeException | StackOverflowError e) {
+                    receiver.onError(e);
+                }
+                isDispatching = false;
+                dispatchAndFlush();
+            }
+        };
+        var _ = Computation.start(
+                loop,
+                () -> {
+                    ValueCosts.chargeEncodedRow(messageBytes);
+                    return new FrontendDecoder(message).decodeStatement(type);
+                },
+                onDecoded,
+                failure -> onDecoded.accept(receiver -> receiver.onError(failure)));
     }
 
     private boolean continueHandshake(StartupHandshake current) {
@@ -361,8 +420,11 @@ public final class PgConnection implements ConnectionHandler {
         return true;
     }
 
-    private void dispatchCopyMessage(int type, CopyInHandler receiver) {
+    private void dispatchCopyMessage(int type, @Nullable SqlException refusal, CopyInHandler receiver) {
         try {
+            if (refusal != null) {
+                throw refusal;
+            }
             switch (type) {
                 case 'd' -> {
                     int length = body.remaining();

@@ -8,6 +8,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.BinaryFormat;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.ValueCosts;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ public final class ValueDecoder {
         if (isBinary && length == Long.BYTES && type.equals(SqlType.BIGINT)) {
             return ByteBuffer.wrap(bytes).getLong(offset);
         }
+        ValueCosts.chargeEncodedRow(length);
         if (isBinary) {
             return BinaryFormat.decode(Arrays.copyOfRange(bytes, offset, offset + length), type);
         }

@@ -130,7 +130,9 @@ class PgConnectionTest implements Backend {
         PgConnection first = server;
         logIn();
         send(partialMessage);
-        assertClosedWith(SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(new String(socket.takeReplies().getFirst().body(), UTF_8))
+                .contains("SERROR", "C" + SqlState.OUT_OF_MEMORY);
+        assertThat(socket.closed).isFalse();
 
         first.onClosed();
 

@@ -2,7 +2,6 @@ package io.lockstep.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.lockstep.pgwire.PgConnection;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.memory.MemoryPool;
 import java.util.ArrayList;
@@ -27,7 +26,8 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
     /** The memory pools of a node. Metrics and error messages name them in lower case. */
     public enum Pool {
-        CLIENT_MESSAGES,
+        SESSIONS,
+        WIDE_ROWS,
         COMPUTATIONS,
         LARGE_ARRAYS,
         PROJECTOR_CUTS,
@@ -76,7 +76,8 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
 
         public long getCapacityBytes(Pool pool) {
             return switch (pool) {
-                case CLIENT_MESSAGES -> Math.max(getBudget(Role.GATEWAY) / 4, 2L * PgConnection.MAX_MESSAGE_BYTES);
+                case SESSIONS -> Math.max(getBudget(Role.GATEWAY) / 4, 80L << 20);
+                case WIDE_ROWS -> Math.max(getBudget(Role.GATEWAY) / 8, 50L << 20);
                 case COMPUTATIONS -> Math.max(getBudget(Role.GATEWAY) / 2, 104L << 20);
                 case LARGE_ARRAYS -> heapBytes() / 5;
                 case PROJECTOR_CUTS -> getBudget(Role.PROJECTOR) / 4;

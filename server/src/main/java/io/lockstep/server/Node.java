@@ -119,7 +119,9 @@ public final class Node {
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 new GatewayMemory(
-                        createPool(MemoryPlan.Pool.QUERY_OPERATORS), createPool(MemoryPlan.Pool.CLIENT_MESSAGES)),
+                        createPool(MemoryPlan.Pool.QUERY_OPERATORS),
+                        createPool(MemoryPlan.Pool.WIDE_ROWS),
+                        createPool(MemoryPlan.Pool.SESSIONS)),
                 config.tuning());
         controller = joined;
     }

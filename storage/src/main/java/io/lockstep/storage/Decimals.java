@@ -22,7 +22,29 @@ public final class Decimals {
         return text.length() <= MAX_SHORT_LENGTH ? new BigDecimal(text) : JavaBigDecimalParser.parseBigDecimal(text);
     }
 
-    static void recordConversion(int digitCount) {
+    /**
+     * Like {@link BigDecimal#toPlainString}. A long value keeps its text, so a computation can convert it before an event
+     * loop needs it.
+     */
+    public static String format(BigDecimal value) {
+        if (value.precision() <= MAX_SHORT_LENGTH) {
+            return value.toPlainString();
+        }
+        recordConversion(value.precision());
+        String text = value.toString();
+        return text.indexOf('E') < 0 ? text : value.toPlainString();
+    }
+
+    /** Returns the digits of the unscaled value. */
+    static String formatDigits(BigDecimal value) {
+        if (value.precision() <= MAX_SHORT_LENGTH || value.scale() < 0) {
+            return value.unscaledValue().abs().toString();
+        }
+        String text = format(value).replace(".", "");
+        return text.substring(text.length() - value.precision());
+    }
+
+    private static void recordConversion(int digitCount) {
         if (digitCount > MAX_SHORT_LENGTH) {
             WorkMeter.recordWork(estimateWorkUnits(digitCount));
         }

@@ -138,14 +138,16 @@ public final class KeyCodec {
     private static void writeString(ByteWriter output, byte[] bytes) {
         output.reserve(bytes.length + 2);
         output.writeByte(STRING);
-        for (byte next : bytes) {
-            if (next == TERMINATOR || next == ESCAPE) {
+        int copiedLength = 0;
+        for (int index = 0; index < bytes.length; index++) {
+            if (bytes[index] == TERMINATOR || bytes[index] == ESCAPE) {
+                output.writeBytes(bytes, copiedLength, index - copiedLength);
                 output.writeByte(ESCAPE);
-                output.writeByte(next + 1);
-            } else {
-                output.writeByte(next);
+                output.writeByte(bytes[index] + 1);
+                copiedLength = index + 1;
             }
         }
+        output.writeBytes(bytes, copiedLength, bytes.length - copiedLength);
         output.writeByte(TERMINATOR);
     }
 
@@ -156,8 +158,7 @@ public final class KeyCodec {
             return;
         }
         int start = output.size();
-        byte[] digits = value.unscaledValue().abs().toString().getBytes(UTF_8);
-        Decimals.recordConversion(digits.length);
+        byte[] digits = Decimals.formatDigits(value).getBytes(UTF_8);
         int digitCount = digits.length;
         while (digits[digitCount - 1] == '0') {
             digitCount--;

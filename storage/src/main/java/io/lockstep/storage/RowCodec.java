@@ -91,11 +91,8 @@ public final class RowCodec {
                 output.writeLong(uuid.getMostSignificantBits());
                 output.writeLong(uuid.getLeastSignificantBits());
             }
-            case BigDecimal decimal -> {
-                byte[] digits = decimal.toPlainString().getBytes(UTF_8);
-                Decimals.recordConversion(digits.length);
-                writePayload(output, DECIMAL, digits);
-            }
+            case BigDecimal decimal ->
+                writePayload(output, DECIMAL, Decimals.format(decimal).getBytes(UTF_8));
             case byte[] bytes -> writePayload(output, BYTES, bytes);
             case List<?> elements -> writePayload(output, ARRAY, encode(elements.toArray()));
             default ->

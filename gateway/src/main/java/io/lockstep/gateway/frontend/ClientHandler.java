@@ -2,8 +2,8 @@ package io.lockstep.gateway.frontend;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
-import io.lockstep.gateway.statement.ParsedStatement;
 import io.lockstep.gateway.statement.Portal;
 import io.lockstep.gateway.statement.PreparedStatement;
 import io.lockstep.gateway.statement.StatementCache;
@@ -16,14 +16,18 @@ import io.lockstep.pgwire.FrontendHandler;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.type.SqlType;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the protocol messages of one client to its session. A step that completes synchronously costs nothing extra;
@@ -99,28 +103,49 @@ final class ClientHandler implements FrontendHandler {
         if (statementName.isEmpty()) {
             registry.closeStatement("");
         }
-        ParsedStatement parsed = registry.parse(sql, resolveTypes(parameterTypeOids));
-        runStep(registry.prepareWhenCurrent(parsed).thenAccept(statement -> {
-            registry.addStatement(statementName, statement);
-            executor.addUndoAction(() -> registry.closeStatement(statementName));
-            BackendMessages.writeParseComplete(session.output());
-        }));
+        runStep(registry.startParsing(sql, resolveTypes(parameterTypeOids))
+                .thenCompose(registry::prepareWhenCurrent)
+                .thenAccept(statement -> {
+                    registry.addStatement(statementName, statement);
+                    executor.addUndoAction(() -> registry.closeStatement(statementName));
+                    BackendMessages.writeParseComplete(session.output());
+                }));
     }
 
     @Override
     public void onBind(BindMessage message) {
         cancelIdleTimer();
         PreparedStatement statement = registry.getStatement(message.statementName());
-        Object[] parameters = message.readParameters(
-                statement.parameterTypes(), session.settings().timeZone());
-        registry.addPortal(
-                message.portalName(),
-                new Portal(
-                        statement,
-                        parameters,
-                        message.readResultFormats(statement.columns().size())));
+        ZoneId timeZone = session.settings().timeZone();
+        Portal portal = tryBindWithinBudget(statement, message, timeZone);
+        if (portal != null) {
+            completeBind(message.portalName(), portal);
+            runStep(Futures.DONE);
+            return;
+        }
+        BindMessage detached = message.detach();
+        connection.memory().reserve(detached.valueBytes(), "parameters");
+        runStep(SessionWork.computeOffLoop(session, () -> Portal.bind(statement, detached, timeZone))
+                .whenComplete((_, _) -> connection.memory().release(detached.valueBytes()))
+                .thenAccept(bound -> completeBind(detached.portalName(), bound)));
+    }
+
+    private static @Nullable Portal tryBindWithinBudget(
+            PreparedStatement statement, BindMessage message, ZoneId timeZone) {
+        WorkMeter meter = WorkMeter.getCurrent();
+        long previousLimit = meter.startBudget();
+        try {
+            return Portal.bind(statement, message, timeZone);
+        } catch (WorkInterruption _) {
+            return null;
+        } finally {
+            meter.endBudget(previousLimit);
+        }
+    }
+
+    private void completeBind(String portalName, Portal portal) {
+        registry.addPortal(portalName, portal);
         BackendMessages.writeBindComplete(session.output());
-        runStep(Futures.DONE);
     }
 
     @Override
@@ -271,7 +296,7 @@ final class ClientHandler implements FrontendHandler {
 
     private void releaseSession() {
         cancelIdleTimer();
-        registry.closePortals(true);
+        registry.close();
         var _ = session.transaction().rollBack();
         var _ = session.getAdvisoryLocks().releaseSessionLocks();
         closeListener.run();

@@ -1,8 +1,9 @@
 package io.lockstep.gateway.frontend;
 
-import com.google.common.collect.Lists;
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.statement.ParsedStatement;
 import io.lockstep.gateway.statement.Portal;
 import io.lockstep.gateway.statement.PreparedStatement;
@@ -10,38 +11,75 @@ import io.lockstep.gateway.statement.StatementExecutor;
 import io.lockstep.gateway.statement.StatementRegistry;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.parser.SqlText;
 import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.Values;
+import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of a Query message. Statements that differ only in their literals share one plan. */
 record SimpleQuery(Session session, StatementRegistry registry, StatementExecutor executor) {
     private static final Object[] NO_PARAMETERS = {};
+    private static final int UNITS_PER_STATEMENT = 4000;
+    private static final int BYTES_PER_STATEMENT = 56;
 
     /** A statement, which {@code parsed} holds as its shape if it has one. */
     private record Entry(String sql, SqlText.@Nullable Shape shape, ParsedStatement parsed) {}
 
+    /** Only the first statement is kept in parsed form, because a message may have a million. */
+    private record Script(List<String> statements, @Nullable Entry firstEntry) {}
+
     CompletableFuture<Void> execute(String sql) {
-        // A syntax error anywhere prevents all statements from running.
-        List<Entry> entries = List.copyOf(Lists.transform(SqlText.split(sql), this::parseEntry));
-        if (entries.isEmpty()) {
-            BackendMessages.writeEmptyQueryResponse(session.output());
-        }
-        return entries.size() == 1 ? executeEntry(entries.getFirst()) : executeEntries(entries.iterator());
+        SessionMemory.Allocation memory = session.connection().memory().createAllocation("the text of a query");
+        long textBytes = Values.estimateValueBytes(sql);
+        memory.resize(textBytes);
+        return SessionWork.compute(session, () -> parseScript(sql))
+                .thenCompose(script -> {
+                    memory.resize(textBytes + (long) BYTES_PER_STATEMENT * script.statements.size());
+                    return executeScript(script);
+                })
+                .whenComplete((_, _) -> memory.release());
     }
 
-    private CompletableFuture<Void> executeEntries(Iterator<Entry> entries) {
-        return Futures.repeatWhile(entries::hasNext, () -> {
-            Entry entry = entries.next();
-            session.transaction().setContinuedByQuery(entries.hasNext());
-            return executeEntry(entry)
+    /** A syntax error anywhere prevents all statements from running. */
+    private Script parseScript(String sql) {
+        List<String> statements = SqlText.split(sql);
+        WorkMeter meter = WorkMeter.getCurrent();
+        long textBytes = meter.getAllocatedBytes();
+        Entry firstEntry = statements.isEmpty() ? null : parseEntry(statements.getFirst());
+        for (int index = 1; index < statements.size(); index++) {
+            meter.setAllocatedBytes(textBytes);
+            var _ = parseEntry(statements.get(index));
+        }
+        return new Script(statements, firstEntry);
+    }
+
+    private CompletableFuture<Void> executeScript(Script script) {
+        if (script.firstEntry == null) {
+            BackendMessages.writeEmptyQueryResponse(session.output());
+            return Futures.DONE;
+        }
+        if (script.statements.size() == 1) {
+            return executeEntry(script.firstEntry);
+        }
+        Iterator<String> statements = script.statements.iterator();
+        LoopShare loopShare = new LoopShare(session);
+        return Futures.repeatWhile(statements::hasNext, () -> {
+            String sql = statements.next();
+            session.transaction().setContinuedByQuery(statements.hasNext());
+            return SessionWork.compute(session, () -> parseEntry(sql))
+                    .thenCompose(this::executeEntry)
                     .thenCompose(_ -> executor.flushWritesIfFull())
-                    .thenCompose(_ -> session.drainOutputIfFull());
+                    .thenCompose(_ -> session.drainOutputIfFull())
+                    .thenCompose(_ -> loopShare.finishStep(UNITS_PER_STATEMENT));
         });
     }
 
@@ -58,32 +96,43 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
     }
 
     private CompletableFuture<Void> executeEntry(Entry entry) {
-        Portal portal =
-                entry.shape == null || session.token().isAheadOfNode() ? null : tryBindShape(entry.parsed, entry.shape);
-        if (portal != null) {
-            return executePortal(portal);
+        SqlText.Shape shape = entry.shape;
+        if (shape == null) {
+            return executeParsed(entry.parsed);
         }
-        return registry.prepareWhenCurrent(entry.shape == null ? entry.parsed : registry.parse(entry.sql, List.of()))
-                .thenCompose(statement -> executePortal(new Portal(statement, NO_PARAMETERS, FormatCodes.TEXT)));
+        if (session.token().isAheadOfNode()) {
+            return executeOriginal(entry);
+        }
+        // If the shape fails, the original text either succeeds or gives the better error.
+        return registry.prepare(entry.parsed)
+                .thenCompose(statement -> bindShape(statement, shape))
+                .exceptionally(_ -> Optional.empty())
+                .thenCompose(portal -> portal.isPresent() ? executePortal(portal.get()) : executeOriginal(entry));
     }
 
-    private @Nullable Portal tryBindShape(ParsedStatement parsed, SqlText.Shape shape) {
-        try {
-            PreparedStatement statement = registry.prepare(parsed);
+    private CompletableFuture<Optional<Portal>> bindShape(PreparedStatement statement, SqlText.Shape shape) {
+        ZoneId timeZone = session.settings().timeZone();
+        return SessionWork.compute(session, () -> {
             if (!statement.treatsParametersAsLiterals()) {
-                return null;
+                return Optional.empty();
             }
             Object[] parameters = new Object[shape.literals().size()];
             for (int i = 0; i < parameters.length; i++) {
                 parameters[i] = TextFormat.parse(
-                        shape.literals().get(i),
-                        statement.parameterTypes().get(i),
-                        session.settings().timeZone());
+                        shape.literals().get(i), statement.parameterTypes().get(i), timeZone);
             }
-            return new Portal(statement, parameters, FormatCodes.TEXT);
-        } catch (SqlException _) {
-            return null;
-        }
+            return Optional.of(new Portal(statement, parameters, FormatCodes.TEXT));
+        });
+    }
+
+    private CompletableFuture<Void> executeOriginal(Entry entry) {
+        session.cancellation().throwIfCancelled();
+        return registry.startParsing(entry.sql, List.of()).thenCompose(this::executeParsed);
+    }
+
+    private CompletableFuture<Void> executeParsed(ParsedStatement parsed) {
+        return registry.prepareWhenCurrent(parsed)
+                .thenCompose(statement -> executePortal(new Portal(statement, NO_PARAMETERS, FormatCodes.TEXT)));
     }
 
     private CompletableFuture<Void> executePortal(Portal portal) {

@@ -6,6 +6,7 @@ import io.lockstep.runtime.memory.MemoryPool;
  * The memory pools that all sessions of a node share.
  *
  * @param operators for sorts, hash tables and subquery results
- * @param messages for large protocol messages from clients
+ * @param wideRows for executions whose rows exceed the size of a page
+ * @param sessions for messages, statements, parameters, queued writes and results
  */
-public record GatewayMemory(MemoryPool operators, MemoryPool messages) {}
+public record GatewayMemory(MemoryPool operators, MemoryPool wideRows, MemoryPool sessions) {}

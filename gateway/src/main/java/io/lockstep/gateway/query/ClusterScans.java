@@ -8,6 +8,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.TableScans;
+import io.lockstep.runtime.TuningConfig;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -66,15 +67,17 @@ final class ClusterScans implements ScanProvider {
 
     static RowSource execute(Plan plan, StatementContext context, ScanProvider scans) {
         Lane lane = context.session().lane();
-        return new QueryExecution(
-                plan,
-                context,
-                scans,
-                new ExecutionResources(
-                        lane.loop(),
-                        lane.runtime().disk(),
-                        lane.resources().memory().operators(),
-                        lane.resources().tuning()));
+        TuningConfig tuning = lane.resources().tuning();
+        var resources = new ExecutionResources(
+                lane.loop(),
+                lane.runtime().disk(),
+                lane.resources().memory().operators(),
+                context.getWideRowMemory(),
+                tuning,
+                lane.loop(),
+                tuning.executorSliceWorkUnits());
+        return RowSources.addCloseAction(
+                new QueryExecution(plan, context, scans, resources), resources.wideRows()::release);
     }
 
     /** Returns the dataflow that answers {@code query}, or null if a table's shards are the better source. */

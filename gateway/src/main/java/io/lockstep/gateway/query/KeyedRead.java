@@ -19,11 +19,11 @@ import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.ShardKeyFilter;
 import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * shard's leader, atomically and linearizably, and the gateway computes the rest of the plan from their results.
  */
 final class KeyedRead {
-    private static final Object[] NO_ROW = {};
     private static final String RESULT_PREFIX = "shard result ";
 
     private final List<Evaluator> shardKeys = new ArrayList<>();
@@ -86,33 +85,34 @@ final class KeyedRead {
         return distinctKeyExpressions.size() == 1;
     }
 
-    /** Starts the query, or returns null if its scans name different values. */
-    @Nullable
-    CompletableFuture<RowSource> tryOpen(StatementContext context) {
-        ByteKey key = evaluateKey(0, context);
-        for (int i = 1; i < shardKeys.size(); i++) {
-            if (!evaluateKey(i, context).equals(key)) {
-                return null;
+    /** Evaluates the shard key value, which is absent if the scans name different ones. */
+    CompletableFuture<Optional<ByteKey>> evaluateKey(StatementContext context) {
+        return context.evaluate(() -> {
+            ByteKey key = context.encodeShardKey(shardKeys.getFirst());
+            for (int i = 1; i < shardKeys.size(); i++) {
+                if (!context.encodeShardKey(shardKeys.get(i)).equals(key)) {
+                    return Optional.empty();
+                }
             }
-        }
+            return Optional.of(key);
+        });
+    }
+
+    CompletableFuture<RowSource> open(StatementContext context, ByteKey key) {
         List<ShardStatement> statements =
                 Lists.transform(scans, scan -> new ShardStatement(scan, context.parameters()));
         return readScans(context.session(), key, statements).thenApply(results -> {
             if (remainder instanceof Plan.SystemScan) {
-                return RowSource.of(results.getFirst().decodeRows());
+                return RowSource.of(results.getFirst().decodeRowsLazily());
             }
             return ClusterScans.execute(remainder, context, query -> {
                 String name = query.scan().name();
                 return name.startsWith(RESULT_PREFIX)
                         ? RowSource.of(results.get(Integer.parseInt(name.substring(RESULT_PREFIX.length())))
-                                .decodeRows())
+                                .decodeRowsLazily())
                         : RowSources.openSystemView(context.session(), name);
             });
         });
-    }
-
-    private ByteKey evaluateKey(int scanIndex, StatementContext context) {
-        return new ByteKey(KeyCodec.encodeValue(shardKeys.get(scanIndex).evaluate(NO_ROW, context)));
     }
 
     private static CompletableFuture<List<StatementResult>> readScans(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.BackendMessages;
@@ -18,6 +19,8 @@ import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LruCache;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.AccessPath;
@@ -27,6 +30,7 @@ import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,11 +112,15 @@ public final class PageRead {
     @Nullable
     Cancellable readAtCut(Session session, Object[] parameters, FormatCodes formats, long cut, ReadCallback callback) {
         IndexAccess index = getAccess(session);
-        ReadRequest request = index == null ? null : createRequest(session, index, parameters, cut, true);
+        ReadRequest request = index == null ? null : createRequestWithinBudget(session, index, parameters, cut, true);
         if (index == null || request == null) {
             return null;
         }
-        PreparedRead read = prepareRead(session, index, formats);
+        return WorkMeter.callOnLoop(() -> startRead(session, prepareRead(session, index, formats), request, callback));
+    }
+
+    private static Cancellable startRead(
+            Session session, PreparedRead read, ReadRequest request, ReadCallback callback) {
         // The end of the output serves as scratch space, since the rows are not due yet.
         ByteWriter output = session.output();
         int offset = output.size();
@@ -131,7 +139,20 @@ public final class PageRead {
         long cut = snapshot != null
                 ? snapshot.cut().number()
                 : Math.max(session.token().minimumCut(), index.dataflow().activeFromCut());
-        ReadRequest request = createRequest(session, index, parameters, cut, snapshot != null);
+        ReadRequest request;
+        try {
+            request = createRequestWithinBudget(session, index, parameters, cut, snapshot != null);
+        } catch (WorkInterruption _) {
+            return SessionWork.computeOffLoop(
+                            session,
+                            () -> Optional.ofNullable(createRequest(session, index, parameters, cut, snapshot != null)))
+                    .thenCompose(computed -> sendPages(session, read, computed.orElse(null)));
+        }
+        return sendPages(session, read, request);
+    }
+
+    private static CompletableFuture<Void> sendPages(
+            Session session, PreparedRead read, @Nullable ReadRequest request) {
         if (request == null) {
             return complete(session, 0);
         }
@@ -150,6 +171,17 @@ public final class PageRead {
     static CompletableFuture<Void> complete(Session session, long rowCount) {
         BackendMessages.writeCommandComplete(session.output(), "SELECT", rowCount);
         return Futures.DONE;
+    }
+
+    private static @Nullable ReadRequest createRequestWithinBudget(
+            Session session, IndexAccess index, Object[] parameters, long cut, boolean isExactCut) {
+        WorkMeter meter = WorkMeter.getCurrent();
+        long previousLimit = meter.startBudget();
+        try {
+            return createRequest(session, index, parameters, cut, isExactCut);
+        } finally {
+            meter.endBudget(previousLimit);
+        }
     }
 
     /** Returns null if the parameters select no key range. */

@@ -57,7 +57,8 @@ final class Pager {
     }
 
     private void addPage(Page page) {
-        session.output().writeBytes(page.rows());
+        session.connection().memory().checkRoom(page.rows().length, "a page of the result");
+        session.connection().output().appendMessages(page.rows(), page.rows().length);
         session.token().addReadCut(page.cut());
         rowCount += page.rowCount();
         session.recordProgress();

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.query;
 
-import com.google.common.base.Suppliers;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
@@ -27,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +41,7 @@ public final class PreparedQuery {
     private final List<AccessPath> keyedPaths = new ArrayList<>();
 
     private final @Nullable KeyedRead keyedRead;
-    private final Supplier<ScanCache> scanCache;
+    private final ScanCache scanCache;
     private final boolean needsSnapshot;
     private final boolean hasSideEffects;
 
@@ -61,7 +59,7 @@ public final class PreparedQuery {
                 .toList();
         scannedTables = LockedRows.listScannedTables(plan);
         wholeQuery = ScanQuery.match(plan);
-        scanCache = Suppliers.memoize(() -> new ScanCache(plan));
+        scanCache = new ScanCache(plan);
         var _ = KeyedRead.replaceScanQueries(plan, query -> {
             addKeyedPath(query);
             return null;
@@ -121,18 +119,23 @@ public final class PreparedQuery {
     private CompletableFuture<RowSource> openSource(StatementContext context) {
         Session session = context.session();
         if (singleRowOutputs != null) {
-            return Futures.call(() -> CompletableFuture.completedFuture(
-                    RowSource.of(List.<Object[]>of(Evaluator.evaluateAll(singleRowOutputs, new Object[0], context)))));
+            return context.evaluate(() ->
+                    RowSource.of(List.<Object[]>of(Evaluator.evaluateAll(singleRowOutputs, new Object[0], context))));
         }
         if (storedScans.isEmpty()) {
             return CompletableFuture.completedFuture(execute(context, null, Map.of()));
         }
-        Transaction transaction = session.transaction();
-        CompletableFuture<RowSource> keyedRows =
-                keyedRead == null || transaction.isolation().holdsOneCut() ? null : keyedRead.tryOpen(context);
-        if (keyedRows != null) {
-            return keyedRows;
+        if (keyedRead == null || session.transaction().isolation().holdsOneCut()) {
+            return openScans(context);
         }
+        return keyedRead
+                .evaluateKey(context)
+                .thenCompose(key -> key.isPresent() ? keyedRead.open(context, key.get()) : openScans(context));
+    }
+
+    private CompletableFuture<RowSource> openScans(StatementContext context) {
+        Session session = context.session();
+        Transaction transaction = session.transaction();
         transaction.isolation().recordReadWithoutLock();
         // A table read finds every acknowledged write. If it names its keys, only their shards are asked for their
         // positions.
@@ -165,7 +168,7 @@ public final class PreparedQuery {
 
     private RowSource execute(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
         return ClusterScans.execute(
-                plan, context, new ClusterScans(context, catalog.version(), scanCache.get(), cut, lockedRows));
+                plan, context, new ClusterScans(context, catalog.version(), scanCache, cut, lockedRows));
     }
 
     /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */
@@ -174,11 +177,12 @@ public final class PreparedQuery {
         if (session.transaction().isolation().getHeldSnapshot() != null) {
             return Futures.DONE;
         }
-        return CompletableFuture.allOf(evaluateShardKeys(context)
-                .map(key -> session.lane().shards().shardOf(key.bytes()))
-                .distinct()
-                .map(session.token()::readPosition)
-                .toArray(CompletableFuture<?>[]::new));
+        return context.evaluate(() -> evaluateShardKeys(context)
+                        .map(key -> session.lane().shards().shardOf(key.bytes()))
+                        .distinct()
+                        .toList())
+                .thenCompose(shardIds -> CompletableFuture.allOf(
+                        shardIds.stream().map(session.token()::readPosition).toArray(CompletableFuture<?>[]::new)));
     }
 
     private Stream<ByteKey> evaluateShardKeys(StatementContext context) {

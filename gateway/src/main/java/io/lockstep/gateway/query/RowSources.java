@@ -23,6 +23,8 @@ import java.util.function.UnaryOperator;
 public final class RowSources {
     private static final long MAX_COLLECTED_BYTES = 64 << 20;
 
+    private static final String MATERIALIZED_RESULT = "a materialized result";
+
     private RowSources() {}
 
     /** Reads all rows into memory, and closes {@code source}. */
@@ -30,18 +32,29 @@ public final class RowSources {
         List<Object[]> rows = new ArrayList<>();
         AtomicLong byteCount = new AtomicLong();
         return forEachPage(session, source, page -> {
-                    if (byteCount.addAndGet(page.stream()
-                                    .mapToLong(ShardStatement::estimateBytes)
-                                    .sum())
-                            > MAX_COLLECTED_BYTES) {
+                    long pageBytes = page.stream()
+                            .mapToLong(ShardStatement::estimateBytes)
+                            .sum();
+                    if (byteCount.get() + pageBytes > MAX_COLLECTED_BYTES) {
                         throw new SqlException(
                                 SqlState.PROGRAM_LIMIT_EXCEEDED,
                                 "a materialized result exceeds " + MAX_COLLECTED_BYTES + " bytes");
                     }
+                    session.connection().memory().reserve(pageBytes, MATERIALIZED_RESULT);
+                    byteCount.addAndGet(pageBytes);
                     rows.addAll(page);
                     return Futures.DONE;
                 })
+                .whenComplete((_, _) -> session.connection().memory().release(byteCount.get()))
                 .thenApply(_ -> rows);
+    }
+
+    /** Returns a source of the result of {@link #collectRows}, which counts as the session's memory until it is closed. */
+    public static RowSource holdRows(Session session, List<Object[]> rows) {
+        long byteCount = rows.stream().mapToLong(ShardStatement::estimateBytes).sum();
+        session.connection().memory().reserve(byteCount, MATERIALIZED_RESULT);
+        return addCloseAction(
+                RowSource.of(rows), () -> session.connection().memory().release(byteCount));
     }
 
     /** Passes each page to {@code consumer}, and closes {@code source}. */

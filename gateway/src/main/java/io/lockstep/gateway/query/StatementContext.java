@@ -2,10 +2,16 @@ package io.lockstep.gateway.query;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.executor.WideRowMemory;
+import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.KeyCodec;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +37,7 @@ public final class StatementContext implements EvaluationContext {
     private @Nullable List<Call> calls;
     private int callCount;
     private boolean isCostly;
+    private @Nullable WideRowMemory wideRowMemory;
 
     // Copies for computations, which must not read the session.
     private @Nullable Long transactionTimestamp;
@@ -126,6 +133,34 @@ public final class StatementContext implements EvaluationContext {
             throw new SqlException(RESTART);
         }
         return call.result.resultNow();
+    }
+
+    /** Runs {@code evaluation}, which uses this context, on the loop if it is cheap, and otherwise off it. */
+    public <T> CompletableFuture<T> evaluate(Supplier<T> evaluation) {
+        int initialCallCount = callCount;
+        return SessionWork.compute(session, () -> {
+            callCount = initialCallCount;
+            return evaluation.get();
+        });
+    }
+
+    /** Evaluates and encodes a shard key value. */
+    public CompletableFuture<ByteKey> evaluateShardKey(Evaluator shardKey) {
+        return evaluate(() -> encodeShardKey(shardKey));
+    }
+
+    public ByteKey encodeShardKey(Evaluator shardKey) {
+        Object value = shardKey.evaluate(new Object[0], this);
+        ValueCosts.chargeValue(value, 2);
+        return new ByteKey(KeyCodec.encodeValue(value));
+    }
+
+    WideRowMemory getWideRowMemory() {
+        if (wideRowMemory == null) {
+            wideRowMemory = new WideRowMemory(
+                    session.lane().loop(), session.lane().resources().memory().wideRows());
+        }
+        return wideRowMemory;
     }
 
     /** Repeats {@code attempt} until no function in it has to wait. */

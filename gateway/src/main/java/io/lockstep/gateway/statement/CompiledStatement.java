@@ -10,6 +10,7 @@ import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -64,6 +65,10 @@ final class CompiledStatement {
         Command.Query queryCommand = findQuery(bound.command());
         this.query = queryCommand == null ? null : new PreparedQuery(catalog, queryCommand.plan());
         this.pageRead = query != null && bound.command() instanceof Command.Query ? query.createPageRead() : null;
+        if (WorkMeter.getCurrent().isInComputation() && findWrite(bound.command()) != null) {
+            // The first use would be on the loop.
+            var _ = getWrite();
+        }
     }
 
     boolean isValidFor(Catalog currentCatalog, ZoneId currentTimeZone) {

@@ -25,20 +25,25 @@ import java.util.concurrent.CompletableFuture;
 
 /** The statements that consume a query other than by sending all its rows: cursors and {@code COPY TO}. */
 final class Cursors {
+    private static final ByteKey NULL_KEY = new ByteKey(KeyCodec.encodeValue(null));
+
     private Cursors() {}
 
     /** Starts the query of {@code statement}, after queueing the lock of FOR UPDATE, which travels with its read. */
     static CompletableFuture<RowSource> openQuery(Session session, CompiledStatement statement, Portal portal) {
         WritePlan.Lock lock =
                 requireNonNull(CompiledStatement.findQuery(statement.command())).lock();
-        if (lock != null) {
-            Object key = ExpressionCompiler.compile(lock.shardKey())
-                    .evaluate(new Object[0], new StatementContext(session, portal.parameters()));
-            if (key != null) {
-                session.transaction().enqueue(new ByteKey(KeyCodec.encodeValue(key)), null);
-            }
+        if (lock == null) {
+            return statement.getQuery().open(session, portal.parameters());
         }
-        return statement.getQuery().open(session, portal.parameters());
+        return new StatementContext(session, portal.parameters())
+                .evaluateShardKey(ExpressionCompiler.compile(lock.shardKey()))
+                .thenCompose(key -> {
+                    if (!key.equals(NULL_KEY)) {
+                        session.transaction().enqueue(key, null);
+                    }
+                    return statement.getQuery().open(session, portal.parameters());
+                });
     }
 
     static CompletableFuture<Void> declare(
@@ -52,7 +57,7 @@ final class Cursors {
         if (command.isHoldable()
                 || declaration.statement().compiled().getQuery().isKeyedRead(session)) {
             source = source.thenCompose(rows -> RowSources.collectRows(session, rows))
-                    .thenApply(RowSource::of);
+                    .thenApply(rows -> RowSources.holdRows(session, rows));
         }
         Portal cursor = new Portal(
                 declaration
@@ -91,7 +96,7 @@ final class Cursors {
         return rows.sendRows(
                         session,
                         command.rowCount(),
-                        command.isMove() ? _ -> {} : row -> destination.writeRow(session, row))
+                        command.isMove() ? (_, _) -> {} : destination.createRowEncoder(session))
                 .thenAccept(rowCount ->
                         CommandTags.writeCompletion(session.output(), command.isMove() ? "MOVE" : "FETCH", rowCount));
     }
@@ -113,10 +118,9 @@ final class Cursors {
                 new CopyEncoder(options, columns, session.settings().timeZone());
         session.recordProgress();
         encoder.writeStart(session.output());
-        return rows.sendRows(session, ResultCursor.ALL_ROWS, row -> encoder.writeRow(session.output(), row))
-                .thenAccept(rowCount -> {
-                    encoder.writeEnd(session.output());
-                    CommandTags.writeCompletion(session.output(), rows.command(), rowCount);
-                });
+        return rows.sendRows(session, ResultCursor.ALL_ROWS, encoder::writeRow).thenAccept(rowCount -> {
+            encoder.writeEnd(session.output());
+            CommandTags.writeCompletion(session.output(), rows.command(), rowCount);
+        });
     }
 }

@@ -1,12 +1,21 @@
 package io.lockstep.gateway.statement;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.WriteOutcome;
 import io.lockstep.pgwire.OutputBuffer;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * The replies of writes that are queued in the transaction. The messages that follow such a write are handled
@@ -15,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class DeferredReplies {
     private static final int MAX_DEFERRED_BYTES = 1 << 20;
+    private static final int BYTES_PER_REPLY = 256;
 
     private record Reply(int outputOffset, Portal portal, String command, WriteOutcome outcome) {}
 
@@ -24,6 +34,9 @@ final class DeferredReplies {
     private final OutputBuffer output;
     private final List<Reply> replies = new ArrayList<>();
     private final List<UndoAction> undoActions = new ArrayList<>();
+    private long reservedBytes;
+    private boolean lacksMemory;
+    private boolean hasReturnedRows;
 
     DeferredReplies(Session session) {
         this.session = session;
@@ -36,12 +49,18 @@ final class DeferredReplies {
 
     boolean isFull() {
         return !replies.isEmpty()
-                && (output.deferredBytes() >= MAX_DEFERRED_BYTES
+                && (lacksMemory
+                        || output.deferredBytes() >= MAX_DEFERRED_BYTES
                         || session.transaction().isQueueFull());
     }
 
     void add(Portal portal, String command, WriteOutcome outcome) {
         replies.add(new Reply(output.defer(), portal, command, outcome));
+        hasReturnedRows |= portal.statement().returnsRows();
+        // The queued write keeps its parameters after the portal is closed, unless it is sent at once.
+        long byteCount = BYTES_PER_REPLY + portal.parameterBytes();
+        lacksMemory = isFull() || !session.connection().memory().tryReserve(byteCount);
+        reservedBytes += lacksMemory ? 0 : byteCount;
     }
 
     void addUndoAction(Runnable action) {
@@ -56,24 +75,83 @@ final class DeferredReplies {
      * @param isImplicitCommit whether a failure must also fail the last statement, which would otherwise look committed
      */
     CompletableFuture<Void> writeAfter(CompletableFuture<Void> request, boolean isImplicitCommit) {
-        return replies.isEmpty()
-                ? request
-                : request.whenComplete(
-                        (_, failure) -> writeReplies(replies.size() - (failure != null && isImplicitCommit ? 1 : 0)));
+        if (replies.isEmpty()) {
+            return request;
+        }
+        if (!hasReturnedRows) {
+            return request.whenComplete(
+                    (_, failure) -> writeReplies(countSucceeded(failure != null && isImplicitCommit), List.of()));
+        }
+        return request.handle((_, failure) -> countSucceeded(failure != null && isImplicitCommit))
+                .thenCompose(this::encodeAndWriteReplies)
+                .thenCompose(_ -> request);
     }
 
-    private void writeReplies(int maxReplyCount) {
+    private int countSucceeded(boolean failsLastReply) {
+        int replyCount = 0;
+        while (replyCount < replies.size() - (failsLastReply ? 1 : 0)
+                && replies.get(replyCount).outcome.hasSucceeded()) {
+            replyCount++;
+        }
+        return replyCount;
+    }
+
+    /** The writes may have committed, so a cancellation does not stop this. */
+    private CompletableFuture<Void> encodeAndWriteReplies(int replyCount) {
+        List<Supplier<ByteWriter>> encoders = replies.subList(0, replyCount).stream()
+                .map(this::createRowsEncoder)
+                .toList();
+        Supplier<List<ByteWriter>> encoding =
+                () -> encoders.stream().map(Supplier::get).toList();
+        List<ByteWriter> rows = WorkMeter.tryWithinBudget(encoding);
+        if (rows != null) {
+            writeReplies(replyCount, rows);
+            return Futures.DONE;
+        }
+        CompletableFuture<List<ByteWriter>> encoded = new CompletableFuture<>();
+        var _ = Computation.start(session.lane().loop(), encoding, encoded::complete, failure -> {
+            writeReplies(0, List.of());
+            SqlError error = Futures.toSqlError(failure);
+            encoded.completeExceptionally(
+                    session.transaction().isInBlock()
+                            ? new SqlException(error)
+                            : new SqlException(
+                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                                    "the transaction may have committed, but its result cannot be sent: "
+                                            + error.message()));
+        });
+        return encoded.thenAccept(result -> writeReplies(replyCount, result));
+    }
+
+    private Supplier<ByteWriter> createRowsEncoder(Reply reply) {
+        BiConsumer<ByteWriter, Object[]> encoder = reply.portal.createRowEncoder(session);
+        return () -> {
+            ByteWriter messages = new ByteWriter();
+            if (reply.portal.statement().returnsRows()) {
+                for (Object[] row : reply.outcome.decodeReturnedRows()) {
+                    ValueCosts.chargeRow(row);
+                    encoder.accept(messages, row);
+                }
+            }
+            return messages;
+        };
+    }
+
+    /** {@code rows} has the DataRow messages of each reply, unless none returns rows. */
+    private void writeReplies(int replyCount, List<ByteWriter> rows) {
         byte[] deferred = output.takeDeferred();
         ByteWriter out = output.writer();
         int index = 0;
         try {
-            for (; index < maxReplyCount && replies.get(index).outcome.hasSucceeded(); index++) {
+            for (; index < replyCount; index++) {
                 Reply reply = replies.get(index);
                 if (reply.portal.statement().returnsRows()) {
                     if (reply.portal.isUndescribed()) {
                         reply.portal.statement().describeResult(out, reply.portal.formats());
                     }
-                    reply.outcome.decodeReturnedRows().forEach(row -> reply.portal.writeRow(session, row));
+                    output.appendMessages(
+                            rows.get(index).array(), rows.get(index).size());
+                    out = output.writer();
                 }
                 CommandTags.writeCompletion(out, reply.command, reply.outcome.countRows());
                 int endOffset = index + 1 < replies.size() ? replies.get(index + 1).outputOffset : deferred.length;
@@ -85,6 +163,10 @@ final class DeferredReplies {
             }
             undoActions.clear();
             replies.clear();
+            session.connection().memory().release(reservedBytes);
+            reservedBytes = 0;
+            lacksMemory = false;
+            hasReturnedRows = false;
         }
     }
 }

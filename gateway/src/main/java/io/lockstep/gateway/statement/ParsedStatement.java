@@ -1,7 +1,13 @@
 package io.lockstep.gateway.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.gateway.query.SystemViews;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.memory.MemoryReservation;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.analyzer.Analyzer;
@@ -15,17 +21,27 @@ import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax of one statement, with its most recent compilation. The sessions of one event loop share it. */
 public final class ParsedStatement {
+    private static final int MIN_BYTES = 2048;
+
     private final @Nullable Statement syntax;
     private final List<SqlType> declaredTypes;
     private final int textLength;
+    private final long syntaxBytes;
+    private long planBytes;
+    private int holderCount;
+    private @Nullable MemoryReservation memory;
     private @Nullable CompiledStatement compiled;
 
-    /** Parses {@code sql}, which holds at most one statement. */
+    private record Compilation(CompiledStatement statement, long sizeBytes) {}
+
+    /** Parses {@code sql}, which holds at most one statement. It may run off the loop. */
     ParsedStatement(String sql, List<SqlType> declaredTypes) {
+        long previousBytes = WorkMeter.getCurrent().getAllocatedBytes();
         List<String> statements = SqlText.split(sql);
         if (statements.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -33,28 +49,72 @@ public final class ParsedStatement {
         this.syntax = statements.isEmpty() ? null : SqlParser.parse(statements.getFirst());
         this.declaredTypes = declaredTypes;
         this.textLength = sql.length();
+        // The other half was for tokens and copies of the text.
+        this.syntaxBytes = (WorkMeter.getCurrent().getAllocatedBytes() - previousBytes) / 2;
+    }
+
+    long estimateBytes() {
+        return MIN_BYTES + syntaxBytes + planBytes;
+    }
+
+    /** Counts this statement until the matching {@link #release}, once for all sessions that hold it. */
+    void retain(SessionMemory sessionMemory, long sharedBytes) {
+        if (holderCount == 0) {
+            memory = sessionMemory.reserveShared(estimateBytes(), sharedBytes, "a parsed statement");
+        }
+        holderCount++;
+    }
+
+    void release() {
+        if (--holderCount == 0) {
+            requireNonNull(memory).release();
+        }
     }
 
     int textLength() {
         return textLength;
     }
 
-    /** Returns this statement bound to {@code catalog} and the session's time zone. */
-    CompiledStatement compile(Session session, Catalog catalog) {
+    /** Returns the result of {@link #compile} if it is cached. */
+    @Nullable
+    CompiledStatement findCompiled(Session session, Catalog catalog) {
+        return compiled != null
+                        && isShareable(session)
+                        && compiled.isValidFor(catalog, session.settings().timeZone())
+                ? compiled
+                : null;
+    }
+
+    /** Binds this statement to {@code catalog} and the session's time zone. */
+    CompletableFuture<CompiledStatement> compile(Session session, Catalog catalog) {
+        CompiledStatement cached = findCompiled(session, catalog);
+        if (cached != null) {
+            return CompletableFuture.completedFuture(cached);
+        }
         ZoneId timeZone = session.settings().timeZone();
-        // The versions of a transaction's private catalogs are not unique.
-        boolean isShared = !session.transaction().hasUnpublishedSchema();
-        if (isShared && compiled != null && compiled.isValidFor(catalog, timeZone)) {
-            return compiled;
-        }
         long timestamp = session.transaction().getTimestamp();
+        boolean isShared = isShareable(session);
         BindingContext context = new BindingContext(catalog, timeZone, timestamp);
-        CompiledStatement result = new CompiledStatement(
-                catalog, timeZone, bind(context), newer -> bind(new BindingContext(newer, timeZone, timestamp)));
-        if (isShared && !context.hasReadClock && !result.needsCompleteCatalog()) {
-            compiled = result;
-        }
-        return result;
+        return SessionWork.compute(session, () -> {
+                    var statement = new CompiledStatement(
+                            catalog,
+                            timeZone,
+                            bind(context),
+                            newer -> bind(new BindingContext(newer, timeZone, timestamp)));
+                    return new Compilation(statement, WorkMeter.getCurrent().getAllocatedBytes());
+                })
+                .thenApply(result -> {
+                    planBytes = result.sizeBytes();
+                    if (isShared && !context.hasReadClock && !result.statement().needsCompleteCatalog()) {
+                        compiled = result.statement();
+                    }
+                    return result.statement();
+                });
+    }
+
+    /** The versions of a transaction's private catalogs are not unique. */
+    private static boolean isShareable(Session session) {
+        return !session.transaction().hasUnpublishedSchema();
     }
 
     private BoundStatement bind(BindingContext context) {

@@ -13,6 +13,7 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A statement as one client has prepared it. Its parameter and result types stay fixed across schema changes. */
@@ -66,8 +67,8 @@ public final class PreparedStatement {
         }
     }
 
-    int textLength() {
-        return parsed.textLength();
+    ParsedStatement parsed() {
+        return parsed;
     }
 
     /** Returns the last compilation, which may be outdated. */
@@ -75,8 +76,18 @@ public final class PreparedStatement {
         return compiled;
     }
 
-    CompiledStatement recompile(Session session, Catalog catalog) {
-        CompiledStatement current = parsed.compile(session, catalog);
+    /** Returns the result of {@link #recompile} if it is cached. */
+    @Nullable
+    CompiledStatement findCompiled(Session session, Catalog catalog) {
+        CompiledStatement current = parsed.findCompiled(session, catalog);
+        return current == null ? null : adoptCompiled(current);
+    }
+
+    CompletableFuture<CompiledStatement> recompile(Session session, Catalog catalog) {
+        return parsed.compile(session, catalog).thenApply(this::adoptCompiled);
+    }
+
+    private CompiledStatement adoptCompiled(CompiledStatement current) {
         if (!current.equals(compiled)) {
             if (!listResultTypes(current).equals(listResultTypes(compiled))
                     || !current.bound().parameterTypes().equals(parameterTypes())) {

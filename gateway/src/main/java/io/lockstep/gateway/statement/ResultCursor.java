@@ -2,25 +2,38 @@ package io.lockstep.gateway.statement;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.pgwire.OutputBuffer;
+import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
-import java.util.Collections;
-import java.util.Iterator;
+import io.lockstep.sql.type.ValueCosts;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Sends the rows of a source to the client in portions, no faster than the client reads them. */
 final class ResultCursor {
     static final long ALL_ROWS = Long.MAX_VALUE;
 
+    private static final RowPage NO_ROWS = new RowPage(List.of(), false);
+    private static final int MAX_OFF_LOOP_BYTES = 256 << 10;
+
     private final RowSource source;
     private final String command;
-    private Iterator<Object[]> page = Collections.emptyIterator();
+    private RowPage page = NO_ROWS;
+    private int rowIndex;
+    private Runnable pageMemoryRelease = () -> {};
     private boolean isLastPage;
     private boolean hasFailed;
     private long sentRowCount;
+
+    private record EncodedRows(ByteWriter messages, int rowCount) {}
 
     /** Creates a cursor. {@code command} is the tag of the statement that produces the rows. */
     ResultCursor(RowSource source, String command) {
@@ -32,25 +45,20 @@ final class ResultCursor {
         return command;
     }
 
-    /** Passes up to {@code maxRowCount} rows to {@code sink}, and returns their number. */
-    CompletableFuture<Long> sendRows(Session session, long maxRowCount, Consumer<Object[]> sink) {
+    /** Sends up to {@code maxRowCount} rows, and returns their number. {@code encoder} may run off the loop. */
+    CompletableFuture<Long> sendRows(Session session, long maxRowCount, BiConsumer<ByteWriter, Object[]> encoder) {
         if (hasFailed) {
             throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the cursor has failed earlier");
         }
         sentRowCount = 0;
-        return Futures.repeatWhile(() -> sentRowCount < maxRowCount && (page.hasNext() || !isLastPage), () -> {
-                    if (!page.hasNext()) {
-                        return session.<RowPage>call(source::fetch).thenAccept(this::setPage);
-                    }
-                    while (sentRowCount < maxRowCount
-                            && page.hasNext()
-                            && !session.connection().output().isFull()) {
-                        session.recordProgress();
-                        sink.accept(page.next());
-                        sentRowCount++;
-                    }
-                    return session.drainOutputIfFull();
-                })
+        return Futures.repeatWhile(
+                        () -> sentRowCount < maxRowCount
+                                && (rowIndex < page.rows().size() || !isLastPage),
+                        () -> rowIndex < page.rows().size()
+                                ? sendPage(session, maxRowCount, encoder)
+                                : session.<RowPage>call(source::fetch)
+                                        .thenAccept(next ->
+                                                setPage(session.connection().memory(), next)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         hasFailed = true;
@@ -61,14 +69,99 @@ final class ResultCursor {
     }
 
     void close() {
+        releasePage();
         source.close();
     }
 
-    private void setPage(RowPage next) {
-        page = next.rows().iterator();
+    /** Sends at least one row of the page, and stops when the output is full or the work budget is used up. */
+    private CompletableFuture<Void> sendPage(
+            Session session, long maxRowCount, BiConsumer<ByteWriter, Object[]> encoder) {
+        session.recordProgress();
+        OutputBuffer output = session.connection().output();
+        RowPage rows = page;
+        int startIndex = rowIndex;
+        int endIndex = startIndex
+                + (int) Math.min(maxRowCount - sentRowCount, rows.rows().size() - startIndex);
+        int rowCount = encodeWithinBudget(output, endIndex, encoder);
+        advance(rowCount);
+        if (startIndex + rowCount == endIndex) {
+            return session.drainOutputIfFull();
+        }
+        if (rowCount > 0 || output.isFull()) {
+            return session.drainOutputIfFull().thenCompose(_ -> session.yieldLoop());
+        }
+        return SessionWork.computeOffLoop(session, () -> encodeOffLoop(rows, startIndex, endIndex, encoder))
+                .thenCompose(encoded -> {
+                    advance(encoded.rowCount());
+                    session.connection().memory().checkRoom(encoded.messages().size(), "a row of the result");
+                    output.appendMessages(
+                            encoded.messages().array(), encoded.messages().size());
+                    return session.drainOutputIfFull();
+                });
+    }
+
+    /** Returns the number of rows written. */
+    private int encodeWithinBudget(OutputBuffer output, int endIndex, BiConsumer<ByteWriter, Object[]> encoder) {
+        WorkMeter meter = WorkMeter.getCurrent();
+        ByteWriter messages = output.writer();
+        int completeBytes = messages.size();
+        int index = rowIndex;
+        long previousLimit = meter.startBudget();
+        try {
+            for (; index < endIndex && !output.isFull(); index++) {
+                encodeRow(page, index, encoder, messages);
+                completeBytes = messages.size();
+            }
+        } catch (WorkInterruption _) {
+            messages.setSize(completeBytes);
+        } finally {
+            meter.endBudget(previousLimit);
+        }
+        return index - rowIndex;
+    }
+
+    private static EncodedRows encodeOffLoop(
+            RowPage rows, int startIndex, int endIndex, BiConsumer<ByteWriter, Object[]> encoder) {
+        ByteWriter messages = new ByteWriter();
+        int index = startIndex;
+        for (; index < endIndex && messages.size() < MAX_OFF_LOOP_BYTES; index++) {
+            WorkMeter.getCurrent().startStep();
+            encodeRow(rows, index, encoder, messages);
+        }
+        return new EncodedRows(messages, index - startIndex);
+    }
+
+    private static void encodeRow(
+            RowPage rows, int index, BiConsumer<ByteWriter, Object[]> encoder, ByteWriter messages) {
+        Object[] row = rows.decodeRow(index);
+        ValueCosts.chargeRow(row);
+        encoder.accept(messages, row);
+    }
+
+    private void advance(int rowCount) {
+        sentRowCount += rowCount;
+        rowIndex += rowCount;
+        if (rowIndex >= page.rows().size()) {
+            releasePage();
+        }
+    }
+
+    private void setPage(SessionMemory memory, RowPage next) {
         isLastPage = next.isLast();
         if (isLastPage) {
             source.close();
         }
+        long pageBytes = next.estimateBytes();
+        memory.reserve(pageBytes, "a page of the result");
+        page = next;
+        pageMemoryRelease = () -> memory.release(pageBytes);
+        advance(0);
+    }
+
+    private void releasePage() {
+        pageMemoryRelease.run();
+        pageMemoryRelease = () -> {};
+        page = NO_ROWS;
+        rowIndex = 0;
     }
 }

@@ -44,9 +44,11 @@ final class SessionCommands {
             }
             case SessionCommand.SetSetting set -> session.parameters().set(set.name(), set.value(), set.isLocal());
             case SessionCommand.ResetAll _ -> session.parameters().resetAll();
-            case SessionCommand.Prepare prepare ->
-                registry.addStatement(
-                        prepare.name(), registry.prepare(registry.parse(prepare.sql(), prepare.parameterTypes())));
+            case SessionCommand.Prepare prepare -> {
+                return registry.startParsing(prepare.sql(), prepare.parameterTypes())
+                        .thenCompose(registry::prepare)
+                        .thenAccept(statement -> registry.addStatement(prepare.name(), statement));
+            }
             case SessionCommand.Deallocate deallocate
             when deallocate.name() != null -> {
                 String name = requireNonNull(deallocate.name());

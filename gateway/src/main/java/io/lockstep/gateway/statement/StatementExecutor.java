@@ -20,6 +20,8 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.function.CastContext;
@@ -27,9 +29,9 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the portals of one session and writes their results. */
@@ -106,7 +108,16 @@ public final class StatementExecutor {
 
     /** Binds the statement to the schema that it has to run under. */
     private CompletableFuture<Void> start(Portal portal, long rowLimit) {
-        CompiledStatement statement = portal.statement().recompile(session, transaction.getCatalog());
+        Catalog catalog = transaction.getCatalog();
+        CompiledStatement cached = portal.statement().findCompiled(session, catalog);
+        return cached != null
+                ? startCompiled(cached, portal, rowLimit)
+                : portal.statement()
+                        .recompile(session, catalog)
+                        .thenCompose(statement -> startCompiled(statement, portal, rowLimit));
+    }
+
+    private CompletableFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
         if (!transaction.hasUnpublishedSchema() || !statement.accessesRows()) {
             return run(statement, portal, rowLimit);
@@ -116,7 +127,9 @@ public final class StatementExecutor {
         // Concurrent DDL can publish the same ids and revisions as this transaction has assigned to other definitions.
         return statement.accessesSameRelationsIn(changes.getBaseCatalog())
                         && statement.accessesSameRelationsIn(published)
-                ? run(portal.statement().recompile(session, published), portal, rowLimit)
+                ? portal.statement()
+                        .recompile(session, published)
+                        .thenCompose(rebound -> run(rebound, portal, rowLimit))
                 : changes.publishEarly().thenCompose(_ -> start(portal, rowLimit));
     }
 
@@ -223,7 +236,8 @@ public final class StatementExecutor {
                         rowLimit,
                         CompletableFuture.completedFuture(
                                 RowSource.of(Explainer.explain(session, explain.statement()))));
-            case Command.Execute execute -> start(bindArguments(execute, portal), ResultCursor.ALL_ROWS);
+            case Command.Execute execute ->
+                bindArguments(execute, portal).thenCompose(target -> start(target, ResultCursor.ALL_ROWS));
             case Command.Subscribe subscribe -> Cursors.subscribe(session, portal, statement.catalog(), subscribe);
             case Command.Ddl ddl -> completeWithTag(tag, AdminCommands.changeSchema(session, statement.catalog(), ddl));
             case Command.RefreshView refresh ->
@@ -273,8 +287,8 @@ public final class StatementExecutor {
         ReadAhead reads = new ReadAhead(session);
         session.connection().peekBinds(message -> {
             PreparedStatement next = registry.getStatement(message.statementName());
-            PageRead pageRead =
-                    next.recompile(session, transaction.getCatalog()).pageRead();
+            CompiledStatement compiled = next.findCompiled(session, transaction.getCatalog());
+            PageRead pageRead = compiled == null ? null : compiled.pageRead();
             return pageRead != null
                     && reads.startRead(
                             pageRead,
@@ -324,7 +338,7 @@ public final class StatementExecutor {
                     session.output(), portal.statement().compiled().bound().tag(), 0);
             return Futures.DONE;
         }
-        return cursor.sendRows(session, rowLimit, row -> portal.writeRow(session, row))
+        return cursor.sendRows(session, rowLimit, portal.createRowEncoder(session))
                 .thenAccept(rowCount -> {
                     if (rowCount == rowLimit) {
                         BackendMessages.writePortalSuspended(session.output());
@@ -338,7 +352,7 @@ public final class StatementExecutor {
         return outcome.thenRun(() -> BackendMessages.writeCommandComplete(session.output(), tag));
     }
 
-    private Portal bindArguments(Command.Execute execute, Portal caller) {
+    private CompletableFuture<Portal> bindArguments(Command.Execute execute, Portal caller) {
         PreparedStatement target = registry.getStatement(execute.name());
         List<SqlType> types = target.parameterTypes();
         if (execute.arguments().size() != types.size()) {
@@ -351,12 +365,14 @@ public final class StatementExecutor {
         }
         StatementContext context = new StatementContext(session, caller.parameters());
         ExpressionFactory factory = new ExpressionFactory(context, (_, _) -> {});
-        Object[] arguments = new Object[types.size()];
-        Arrays.setAll(
-                arguments,
-                i -> ExpressionCompiler.compile(
-                                factory.coerce(execute.arguments().get(i), types.get(i), CastContext.ASSIGNMENT))
-                        .evaluate(new Object[0], context));
-        return new Portal(target, arguments, caller.formats());
+        return context.evaluate(() -> {
+            List<Expression> arguments = IntStream.range(0, types.size())
+                    .mapToObj(i -> factory.coerce(execute.arguments().get(i), types.get(i), CastContext.ASSIGNMENT))
+                    .toList();
+            return new Portal(
+                    target,
+                    Evaluator.evaluateAll(ExpressionCompiler.compileAll(arguments), new Object[0], context),
+                    caller.formats());
+        });
     }
 }

@@ -1,15 +1,17 @@
 package io.lockstep.gateway.statement;
 
 import com.google.common.collect.Maps;
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.Values;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,42 +25,67 @@ public final class StatementRegistry {
     private static final long MAX_STATEMENT_TEXT_LENGTH = 16 << 20;
     private static final int MAX_PORTAL_COUNT = 256;
 
+    /** An unnamed statement of this size is not counted, which keeps the shared pool off its path. */
+    private static final long MAX_UNCOUNTED_BYTES = 32 << 10;
+
     private final Session session;
     private final StatementCache cache;
+    private final SessionMemory memory;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new LinkedHashMap<>();
     private @Nullable PreparedStatement unnamedStatement;
     private @Nullable Portal unnamedPortal;
+    private boolean isUnnamedStatementCounted;
+    private boolean isUnnamedPortalCounted;
     private long textLength;
 
     public StatementRegistry(Session session, StatementCache cache) {
         this.session = session;
         this.cache = cache;
+        this.memory = session.connection().memory();
         session.transaction().setFinishListener(() -> closePortals(false));
     }
 
+    /** Parses {@code sql}. It charges the work meter, and may run off the loop. */
     public ParsedStatement parse(String sql, List<SqlType> declaredTypes) {
         return cache.parse(sql, declaredTypes);
     }
 
-    /** Prepares {@code parsed} once this node has every schema change that the session's token may reflect. */
-    public CompletableFuture<PreparedStatement> prepareWhenCurrent(ParsedStatement parsed) {
-        CompletableFuture<PreparedStatement> attempt =
-                Futures.call(() -> CompletableFuture.completedFuture(prepare(parsed)));
-        // A session must be able to replace a token that this node never reaches.
-        boolean mustWait = session.token().isAheadOfNode()
-                && (!Futures.hasSucceeded(attempt)
-                        || attempt.resultNow().compiled().accessesRows());
-        return mustWait ? session.token().awaitNode().thenApply(_ -> prepare(parsed)) : attempt;
+    public CompletableFuture<ParsedStatement> startParsing(String sql, List<SqlType> declaredTypes) {
+        ParsedStatement cached = cache.find(sql, declaredTypes);
+        if (cached != null) {
+            return CompletableFuture.completedFuture(cached);
+        }
+        long textBytes = Values.estimateValueBytes(sql);
+        memory.reserve(textBytes, "the text of a statement");
+        return SessionWork.compute(session, () -> parse(sql, declaredTypes))
+                .whenComplete((_, _) -> memory.release(textBytes));
     }
 
-    public PreparedStatement prepare(ParsedStatement parsed) {
-        CompiledStatement compiled;
-        try {
-            compiled = parsed.compile(session, session.transaction().getCatalog());
-        } catch (SqlException e) {
-            throw session.transaction().isFailed() ? new SqlException(Transaction.FAILED) : e;
+    /** Prepares {@code parsed} once this node has every schema change that the session's token may reflect. */
+    public CompletableFuture<PreparedStatement> prepareWhenCurrent(ParsedStatement parsed) {
+        CompletableFuture<PreparedStatement> attempt = prepare(parsed);
+        if (!session.token().isAheadOfNode()) {
+            return attempt;
         }
+        // A session must be able to replace a token that this node never reaches.
+        return attempt.handle((statement, failure) ->
+                        failure != null || statement.compiled().accessesRows())
+                .thenCompose(
+                        mustWait -> mustWait ? session.token().awaitNode().thenCompose(_ -> prepare(parsed)) : attempt);
+    }
+
+    public CompletableFuture<PreparedStatement> prepare(ParsedStatement parsed) {
+        CompletableFuture<CompiledStatement> compiled =
+                parsed.compile(session, session.transaction().getCatalog());
+        if (session.transaction().isFailed()) {
+            compiled = compiled.exceptionallyCompose(
+                    _ -> CompletableFuture.failedFuture(new SqlException(Transaction.FAILED)));
+        }
+        return compiled.thenApply(result -> createStatement(parsed, result));
+    }
+
+    private PreparedStatement createStatement(ParsedStatement parsed, CompiledStatement compiled) {
         List<ResultColumn> columns = switch (compiled.command()) {
             case SessionCommand.Show show -> SessionCommands.describeShow(show.name());
             case SessionCommand.Fetch fetch
@@ -77,6 +104,8 @@ public final class StatementRegistry {
 
     public void addStatement(String name, PreparedStatement statement) {
         if (name.isEmpty()) {
+            closeStatement(name);
+            isUnnamedStatementCounted = retainStatement(name, statement, 0);
             unnamedStatement = statement;
             return;
         }
@@ -85,14 +114,15 @@ public final class StatementRegistry {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         if (statements.size() >= MAX_STATEMENT_COUNT
-                || textLength + statement.textLength() > MAX_STATEMENT_TEXT_LENGTH) {
+                || textLength + statement.parsed().textLength() > MAX_STATEMENT_TEXT_LENGTH) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can prepare at most " + MAX_STATEMENT_COUNT + " statements with "
                             + MAX_STATEMENT_TEXT_LENGTH + " characters in total");
         }
+        retainStatement(name, statement, name.length());
         statements.put(name, statement);
-        textLength += statement.textLength();
+        textLength += statement.parsed().textLength();
     }
 
     public PreparedStatement getStatement(String name) {
@@ -106,11 +136,16 @@ public final class StatementRegistry {
 
     public void closeStatement(String name) {
         if (name.isEmpty()) {
+            if (unnamedStatement != null && isUnnamedStatementCounted) {
+                unnamedStatement.parsed().release();
+            }
             unnamedStatement = null;
         }
         PreparedStatement removed = statements.remove(name);
         if (removed != null) {
-            textLength -= removed.textLength();
+            textLength -= removed.parsed().textLength();
+            removed.parsed().release();
+            memory.release(name.length());
         }
     }
 
@@ -118,13 +153,17 @@ public final class StatementRegistry {
         portal.statement().checkTransactionState(session.transaction());
         if (name.isEmpty()) {
             closePortal(name);
+            isUnnamedPortalCounted = retainStatement(name, portal.statement(), portal.parameterBytes());
             unnamedPortal = portal;
         } else if (portals.size() >= MAX_PORTAL_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can have at most " + MAX_PORTAL_COUNT + " open cursors");
-        } else if (portals.putIfAbsent(name, portal) != null) {
+        } else if (portals.containsKey(name)) {
             throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+        } else {
+            retainStatement(name, portal.statement(), name.length() + portal.parameterBytes());
+            portals.put(name, portal);
         }
     }
 
@@ -143,6 +182,10 @@ public final class StatementRegistry {
         }
         if (portal != null) {
             portal.close();
+            memory.release(name.length() + portal.parameterBytes());
+            if (!name.isEmpty() || isUnnamedPortalCounted) {
+                portal.statement().parsed().release();
+            }
         }
     }
 
@@ -156,7 +199,27 @@ public final class StatementRegistry {
     }
 
     void closeNamedStatements() {
-        statements.clear();
-        textLength = 0;
+        List.copyOf(statements.keySet()).forEach(this::closeStatement);
+    }
+
+    public void close() {
+        closePortals(true);
+        closeNamedStatements();
+        closeStatement("");
+    }
+
+    /** Reserves {@code holderBytes} for the holder called {@code name}, and returns whether it has to release the statement. */
+    private boolean retainStatement(String name, PreparedStatement statement, long holderBytes) {
+        memory.reserve(holderBytes, "parameters");
+        if (name.isEmpty() && statement.parsed().estimateBytes() <= MAX_UNCOUNTED_BYTES) {
+            return false;
+        }
+        try {
+            statement.parsed().retain(memory, StatementCache.estimateBytes(statements.size(), textLength));
+            return true;
+        } catch (SqlException e) {
+            memory.release(holderBytes);
+            throw e;
+        }
     }
 }

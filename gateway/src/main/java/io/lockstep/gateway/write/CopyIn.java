@@ -3,12 +3,17 @@ package io.lockstep.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.pgwire.CopyInHandler;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.pgwire.copy.CopyDecoder;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.CopyOptions;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One execution of {@code COPY FROM STDIN}. The connection is read only while the writer can take more rows. */
@@ -17,15 +22,18 @@ public final class CopyIn implements CopyInHandler {
     private final Session session;
     private final CopyDecoder decoder;
     private final RowStreamWriter writer;
+    private final LoopShare loopShare;
+    private final SessionMemory.Allocation inputMemory;
     private final CompletableFuture<Void> input = new CompletableFuture<>();
     private CompletableFuture<Void> pendingStep = Futures.DONE;
     private boolean isInputFinished;
-    private int sliceRowCount;
 
     private CopyIn(Session session, CopyDecoder decoder, RowStreamWriter writer) {
         this.session = session;
         this.decoder = decoder;
         this.writer = writer;
+        this.inputMemory = session.connection().memory().createAllocation("COPY data");
+        this.loopShare = new LoopShare(session);
     }
 
     public static CompletableFuture<WriteOutcome> execute(
@@ -52,11 +60,14 @@ public final class CopyIn implements CopyInHandler {
                         command.options().format() == CopyOptions.Format.BINARY,
                         command.columns().size(),
                         copy);
-        return input.thenCompose(_ -> copy.writer.finish()).exceptionallyCompose(copy.writer::abort);
+        return input.thenCompose(_ -> copy.writer.finish())
+                .exceptionallyCompose(copy.writer::abort)
+                .whenComplete((_, _) -> copy.inputMemory.release());
     }
 
     @Override
     public void onCopyData(byte[] bytes, int offset, int length) {
+        inputMemory.resize((long) decoder.getBufferedBytes() + length);
         decoder.append(bytes, offset, length);
         writeDecodedRows();
     }
@@ -77,13 +88,24 @@ public final class CopyIn implements CopyInHandler {
         }
     }
 
+    /** Sets {@link #pendingStep} to decode and write the next row. Returns false if there is none yet. */
+    private boolean startNextRow() {
+        CompletableFuture<Optional<Object[]>> row =
+                SessionWork.compute(session, () -> Optional.ofNullable(decoder.readRow()));
+        if (Futures.hasSucceeded(row) && row.resultNow().isEmpty()) {
+            return false;
+        }
+        pendingStep = row.thenCompose(decoded -> decoded.map(writer::addRow).orElse(Futures.DONE));
+        return true;
+    }
+
     /** Writes rows until the decoder has none left, or pauses the input until a step that has to wait completes. */
     private void writeDecodedRows() {
         session.cancellation().throwIfCancelled();
-        for (Object[] row = decoder.readRow(); row != null; row = decoder.readRow()) {
-            pendingStep = writer.addRow(row);
-            if (++sliceRowCount % session.lane().resources().tuning().copySliceRows() == 0) {
-                pendingStep = pendingStep.thenCompose(_ -> session.yieldLoop());
+        while (startNextRow()) {
+            if (Futures.hasSucceeded(pendingStep)) {
+                pendingStep = loopShare.finishStep(WorkMeter.BUDGET_UNITS
+                        / session.lane().resources().tuning().copySliceRows());
             }
             if (!Futures.hasSucceeded(pendingStep)) {
                 session.connection().setCopyPaused(true);

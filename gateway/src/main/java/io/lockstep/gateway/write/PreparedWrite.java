@@ -22,8 +22,8 @@ import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +46,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     private final long catalogVersion;
     private final ShardPlan shardPlan;
     private final Evaluator shardKey;
+    private final boolean hasComputedShardKey;
     private final @Nullable ParameterComputation computation;
     private final @Nullable PreparedQuery source;
     private final boolean mayChangeImmutableKey;
@@ -62,6 +63,13 @@ public final class PreparedWrite implements ShardCall.Replanner {
         catalogVersion = catalog.version();
         shardPlan = ShardPlan.ofWrite(catalog, command.plan());
         shardKey = ExpressionCompiler.compile(command.plan().shardKey());
+        hasComputedShardKey = Expressions.anyMatch(
+                command.plan().shardKey(),
+                node -> !(node instanceof Expression.Parameter
+                        || node instanceof Expression.Literal
+                        || (node instanceof Expression.Cast cast
+                                && cast.operand().type().isInteger()
+                                && cast.type().isInteger())));
         computation = command.computedParameters().isEmpty()
                 ? null
                 : compileParameters(catalog, command.computedParameters());
@@ -90,12 +98,12 @@ public final class PreparedWrite implements ShardCall.Replanner {
             ShardKeyUpdate update = shardKeyUpdateFactory.apply(allParameters.length);
             return computeParameters(session, allParameters).thenCompose(_ -> update.execute(session, allParameters));
         }
-        CompletableFuture<WriteOutcome> queued = computeParameters(session, allParameters)
-                .thenApply(_ -> {
-                    ShardCall call = createCall(allParameters);
-                    session.transaction().enqueue(evaluateShardKey(session, allParameters), call);
-                    return new WriteOutcome(List.of(call), 0);
-                });
+        CompletableFuture<Void> computed = computeParameters(session, allParameters);
+        CompletableFuture<WriteOutcome> queued = hasComputedShardKey
+                ? computed.thenCompose(_ -> computeShardKey(session, allParameters))
+                        .thenApply(key -> enqueueCall(session, key, allParameters))
+                : computed.thenApply(_ -> enqueueCall(
+                        session, encodeShardKey(new StatementContext(session, allParameters)), allParameters));
         // A refusal must precede the commit of the transaction's other keys.
         return mayChangeImmutableKey && session.settings().isPerKey()
                 ? queued.thenCompose(outcome -> session.transaction().flush().thenApply(_ -> outcome))
@@ -154,9 +162,18 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 : Futures.call(() -> computation.compute(new StatementContext(session, allParameters)));
     }
 
-    ByteKey evaluateShardKey(Session session, Object[] allParameters) {
-        return new ByteKey(
-                KeyCodec.encodeValue(shardKey.evaluate(NO_ROW, new StatementContext(session, allParameters))));
+    CompletableFuture<ByteKey> computeShardKey(Session session, Object[] allParameters) {
+        return new StatementContext(session, allParameters).evaluateShardKey(shardKey);
+    }
+
+    ByteKey encodeShardKey(StatementContext context) {
+        return context.encodeShardKey(shardKey);
+    }
+
+    private WriteOutcome enqueueCall(Session session, ByteKey key, Object[] allParameters) {
+        ShardCall call = createCall(allParameters);
+        session.transaction().enqueue(key, call);
+        return new WriteOutcome(List.of(call), 0);
     }
 
     ShardCall createCall(Object[] allParameters) {
@@ -216,20 +233,18 @@ public final class PreparedWrite implements ShardCall.Replanner {
         if (expressions.stream().anyMatch(Expressions::containsSubquery)) {
             PreparedQuery query = new PreparedQuery(catalog, new Plan.Project(Plans.SINGLE_ROW, expressions));
             return context -> query.collectRows(context.session(), context.parameters())
-                    .thenAccept(rows -> System.arraycopy(
-                            rows.getFirst(),
-                            0,
-                            context.parameters(),
-                            context.parameters().length - expressions.size(),
-                            expressions.size()));
+                    .thenAccept(rows -> storeParameters(context, rows.getFirst()));
         }
         Evaluator[] evaluators = ExpressionCompiler.compileAll(expressions);
-        return context -> context.runRestartable(() -> {
-            int firstIndex = context.parameters().length - evaluators.length;
-            for (int i = 0; i < evaluators.length; i++) {
-                context.parameters()[firstIndex + i] = evaluators[i].evaluate(NO_ROW, context);
-            }
-            return Futures.DONE;
-        });
+        return context -> context.runRestartable(() -> context.evaluate(() -> {
+                    Object[] values = Evaluator.evaluateAll(evaluators, NO_ROW, context);
+                    ValueCosts.chargeRow(values);
+                    return values;
+                })
+                .thenAccept(values -> storeParameters(context, values)));
+    }
+
+    private static void storeParameters(StatementContext context, Object[] values) {
+        System.arraycopy(values, 0, context.parameters(), context.parameters().length - values.length, values.length);
     }
 }

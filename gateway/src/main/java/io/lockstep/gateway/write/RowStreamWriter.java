@@ -3,8 +3,10 @@ package io.lockstep.gateway.write;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.query.StatementContext;
+import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +32,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowStreamWriter {
 
+    private static final int UNITS_PER_ROW = 1000;
+
     private static final long BUFFER_BYTES = 4 << 20;
 
     private record KeyedRow(ByteKey shardKey, Object[] values) {}
 
+    private record RowKeys(ByteKey shardKey, OptionalLong conflictKeyHash) {}
+
     private final Session session;
+    private final SessionMemory.Allocation memory;
     private final PreparedWrite write;
     private final Object[] parameters;
     private final boolean allowsBulk;
@@ -54,6 +62,7 @@ final class RowStreamWriter {
 
     RowStreamWriter(Session session, PreparedWrite write, Object[] parameters) {
         this.session = session;
+        this.memory = session.connection().memory().createAllocation("the rows of a write");
         this.write = write;
         this.parameters = parameters;
         this.upsertKeys = session.settings().isPerKey() ? write.createUpsertKeys() : null;
@@ -66,7 +75,12 @@ final class RowStreamWriter {
     }
 
     CompletableFuture<WriteOutcome> writeAll(RowSource source) {
-        return RowSources.forEachPage(session, source, rows -> Futures.forEach(rows, this::addRow))
+        LoopShare loopShare = new LoopShare(session);
+        return RowSources.forEachPage(
+                        session,
+                        source,
+                        rows -> Futures.forEach(
+                                rows, row -> addRow(row).thenCompose(_ -> loopShare.finishStep(UNITS_PER_ROW))))
                 .thenCompose(_ -> finish())
                 .exceptionallyCompose(this::abort);
     }
@@ -81,6 +95,7 @@ final class RowStreamWriter {
     }
 
     CompletableFuture<WriteOutcome> finish() {
+        memory.release();
         BulkWriter bulk = bulkWriter;
         if (bulk == null) {
             return canStartBulkWrite() && buffer.size() >= maxBufferedRows
@@ -95,19 +110,28 @@ final class RowStreamWriter {
 
     /** Waits for the batches in flight, then fails with {@code failure} and the number of committed rows. */
     <T> CompletableFuture<T> abort(Throwable failure) {
+        memory.release();
         return bulkWriter == null
                 ? CompletableFuture.failedFuture(failure)
                 : bulkWriter.abort(Futures.toSqlError(failure));
     }
 
     private CompletableFuture<Void> routeRow(Object[] allParameters) {
-        if (upsertKeys != null && upsertKeys.addKey(new StatementContext(session, allParameters))) {
+        StatementContext context = new StatementContext(session, allParameters);
+        return context.evaluate(() -> new RowKeys(
+                        write.encodeShardKey(context),
+                        upsertKeys == null ? OptionalLong.empty() : upsertKeys.computeKeyHash(context)))
+                .thenCompose(keys -> routeRow(allParameters, keys.shardKey(), keys.conflictKeyHash()));
+    }
+
+    private CompletableFuture<Void> routeRow(Object[] allParameters, ByteKey shardKey, OptionalLong conflictKeyHash) {
+        memory.resize(bufferedBytes + (upsertKeys == null ? 0 : upsertKeys.estimateBytes()));
+        if (upsertKeys != null && upsertKeys.addKey(conflictKeyHash)) {
             if (bulkWriter != null || upsertKeys.isDuplicateAlwaysError()) {
                 throw new SqlException(WritePlan.OnConflict.DUPLICATE_ROW);
             }
             hasUncheckedDuplicates = true;
         }
-        ByteKey shardKey = write.evaluateShardKey(session, allParameters);
         Object[] values = parameters.length == 0
                 ? allParameters
                 : Arrays.copyOfRange(allParameters, parameters.length, allParameters.length);

@@ -51,8 +51,12 @@ final class ShardKeyUpdate {
     }
 
     CompletableFuture<WriteOutcome> execute(Session session, Object[] parameters) {
+        return delete.computeShardKey(session, parameters)
+                .thenCompose(sourceKey -> moveRows(session, parameters, sourceKey));
+    }
+
+    private CompletableFuture<WriteOutcome> moveRows(Session session, Object[] parameters, ByteKey sourceKey) {
         Transaction transaction = session.transaction();
-        ByteKey sourceKey = delete.evaluateShardKey(session, parameters);
         ShardCall deleteCall = delete.createCall(parameters);
         List<ShardCall> insertCalls = new ArrayList<>();
         session.recordProgress();
@@ -61,11 +65,12 @@ final class ShardKeyUpdate {
                 .flush()
                 .thenCompose(_ -> Futures.forEach(deleteCall.getResult().decodeRows(), row -> {
                     Object[] insertParameters = insert.extendParameters(parameters, row);
-                    ByteKey destinationKey = insert.evaluateShardKey(session, insertParameters);
-                    insertCalls.add(insert.createCall(insertParameters));
-                    transaction.enqueue(destinationKey, insertCalls.getLast());
-                    transaction.recordRowMove(sourceKey, destinationKey);
-                    return transaction.isQueueFull() ? transaction.flush() : Futures.DONE;
+                    return insert.computeShardKey(session, insertParameters).thenCompose(destinationKey -> {
+                        insertCalls.add(insert.createCall(insertParameters));
+                        transaction.enqueue(destinationKey, insertCalls.getLast());
+                        transaction.recordRowMove(sourceKey, destinationKey);
+                        return transaction.isQueueFull() ? transaction.flush() : Futures.DONE;
+                    });
                 }))
                 // A constraint violation must fail the statement before any key commits.
                 .thenCompose(_ -> transaction.flush())

@@ -9,10 +9,12 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.WritePlan;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.KeyCodec;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,14 +61,27 @@ final class UpsertKeys {
     }
 
     /** Records the key of the row in {@code context}'s parameters, and returns whether an earlier row had it. */
-    boolean addKey(StatementContext context) {
-        Object[] key = Evaluator.evaluateAll(keyColumns, NO_ROW, context);
-        boolean isDuplicate = !Arrays.asList(key).contains(null) && !keyHashes.add(KeyCodec.hash(KeyCodec.encode(key)));
+    boolean addKey(OptionalLong keyHash) {
+        boolean isDuplicate = keyHash.isPresent() && !keyHashes.add(keyHash.getAsLong());
         if (keyHashes.size() > MAX_ROW_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "ON CONFLICT DO UPDATE takes at most " + MAX_ROW_COUNT + " rows per statement");
         }
         return isDuplicate;
+    }
+
+    /** Returns the hash of a row's conflict key, unless that has a null. It may run off the loop. */
+    OptionalLong computeKeyHash(StatementContext context) {
+        Object[] key = Evaluator.evaluateAll(keyColumns, NO_ROW, context);
+        ValueCosts.chargeRow(key);
+        return Arrays.asList(key).contains(null)
+                ? OptionalLong.empty()
+                : OptionalLong.of(KeyCodec.hash(KeyCodec.encode(key)));
+    }
+
+    long estimateBytes() {
+        // The table is at least three eighths full.
+        return 3L * Long.BYTES * keyHashes.size();
     }
 }

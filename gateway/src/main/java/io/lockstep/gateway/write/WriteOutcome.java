@@ -1,6 +1,7 @@
 package io.lockstep.gateway.write;
 
 import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,6 +31,7 @@ public record WriteOutcome(List<ShardCall> calls, long bulkRowCount) {
     public List<Object[]> decodeReturnedRows() {
         List<Object[]> rows = new ArrayList<>(calls.size());
         for (ShardCall call : calls) {
+            ValueCosts.chargeValue(call.getResult().packedRows(), 1);
             rows.addAll(call.getResult().decodeRows());
         }
         return rows;

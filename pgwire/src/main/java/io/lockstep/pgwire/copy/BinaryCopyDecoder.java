@@ -2,7 +2,9 @@ package io.lockstep.pgwire.copy;
 
 import com.google.common.primitives.Shorts;
 import io.lockstep.pgwire.MessageReader;
+import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.ValueCosts;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -27,7 +29,16 @@ final class BinaryCopyDecoder extends CopyDecoder {
     Object @Nullable [] decodeNextRow() {
         hasHeader = hasHeader || readHeader();
         if (hasHeader && hasCompleteTuple()) {
-            return readTuple();
+            int tupleStart = position;
+            try {
+                Object[] row = readTuple();
+                ValueCosts.chargeRow(row);
+                return row;
+            } catch (WorkInterruption interruption) {
+                position = tupleStart;
+                lineNumber--;
+                throw interruption;
+            }
         }
         if (hasTrailer && position < buffer.size()) {
             throw createFormatError("received copy data after EOF marker");

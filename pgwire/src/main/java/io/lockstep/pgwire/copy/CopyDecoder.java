@@ -16,6 +16,8 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
     /** The largest stored row must fit, even as hexadecimal bytea. */
     public static final int MAX_ROW_BYTES = 40 << 20;
 
+    static final int MAX_IDLE_BUFFER_BYTES = 256 << 10;
+
     final String tableName;
     final List<ResultColumn> columns;
     final ByteWriter buffer = new ByteWriter();
@@ -57,7 +59,7 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
         isInputFinished = true;
     }
 
-    /** Returns the next row, or null if the input so far has no more. */
+    /** Returns the next row, or null if the input so far has no more. It may be repeated after a {@link io.lockstep.runtime.work.WorkInterruption}. */
     public final Object @Nullable [] readRow() {
         Object[] row = decodeNextRow();
         if (row == null && buffer.size() - position > MAX_ROW_BYTES) {
@@ -65,7 +67,15 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "COPY line " + (lineNumber + 1) + " exceeds the limit of " + MAX_ROW_BYTES + " bytes");
         }
+        if (position == buffer.size()) {
+            position = 0;
+            buffer.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
+        }
         return row;
+    }
+
+    public final int getBufferedBytes() {
+        return buffer.size();
     }
 
     public final String describeLine(long number) {

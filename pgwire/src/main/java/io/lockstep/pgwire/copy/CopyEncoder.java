@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
@@ -54,10 +55,16 @@ public final class CopyEncoder {
     }
 
     public void writeRow(ByteWriter out, Object[] row) {
-        if (isBinary()) {
-            BackendMessages.writeTuple(line, row, columns, FormatCodes.BINARY, timeZone);
-        } else {
-            encodeLine(row, types);
+        int headerBytes = line.size();
+        try {
+            if (isBinary()) {
+                BackendMessages.writeTuple(line, row, columns, FormatCodes.BINARY, timeZone);
+            } else {
+                encodeLine(row, types);
+            }
+        } catch (WorkInterruption interruption) {
+            line.setSize(headerBytes);
+            throw interruption;
         }
         flushLine(out);
     }
@@ -72,7 +79,7 @@ public final class CopyEncoder {
 
     private void flushLine(ByteWriter out) {
         BackendMessages.writeCopyData(out, line);
-        line.reset();
+        line.resetAndTrim(CopyDecoder.MAX_IDLE_BUFFER_BYTES);
     }
 
     /** Writes each field as it is, and rewrites the few that need escapes or quotes. */

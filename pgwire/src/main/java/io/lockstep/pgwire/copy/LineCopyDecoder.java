@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.type.ValueCosts;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,11 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
 
     private final byte[] nullMarker;
     private int scannedBytes;
+
+    // The line that is being decoded, if lineEnd is not negative.
+    private int lineStart;
+    private int lineEnd = -1;
+
     private boolean isAfterCarriageReturn;
     private boolean hasEndMarker;
 
@@ -38,6 +44,9 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
     @Override
     final Object @Nullable [] decodeNextRow() {
         byte[] bytes = buffer.array();
+        if (lineEnd >= 0) {
+            return decodeLine(bytes, lineStart, lineEnd);
+        }
         while (position < buffer.size()) {
             if (hasEndMarker || (isAfterCarriageReturn && bytes[position] == '\n')) {
                 skipTerminator(bytes);
@@ -81,6 +90,9 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
     }
 
     private Object[] decodeLine(byte[] bytes, int start, int end) {
+        lineStart = start;
+        lineEnd = end;
+        ValueCosts.chargeEncodedRow(end - start);
         Object[] row = new Object[columns.size()];
         int fieldStart = start;
         for (int i = 0; i < row.length; i++) {
@@ -98,6 +110,9 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
         if (fieldStart <= end) {
             throw createFormatError("extra data after last expected column");
         }
+        ValueCosts.chargeRow(row);
+        lineEnd = -1;
+        field.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
         return row;
     }
 }

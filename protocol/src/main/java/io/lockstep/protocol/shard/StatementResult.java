@@ -2,6 +2,7 @@ package io.lockstep.protocol.shard;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.RowCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ public record StatementResult(long rowCount, byte[] packedRows) {
         ByteWriter output = new ByteWriter();
         rows.forEach(row -> PackedRows.append(output, row));
         return new StatementResult(rows.size(), output.toByteArray());
+    }
+
+    public List<@Nullable Object[]> decodeRowsLazily() {
+        return PackedRows.decodeLazily(packedRows, RowCodec::decode);
     }
 
     public List<@Nullable Object[]> decodeRows() {

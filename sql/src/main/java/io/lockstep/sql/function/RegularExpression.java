@@ -62,7 +62,8 @@ final class RegularExpression {
         // The charge assumes that most calls hit the cache, whose content varies between the runs of a simulation.
         long programBytes = (expression == null ? checkSize(text) : expression.size).estimateBytes();
         WorkMeter meter = WorkMeter.getCurrent();
-        meter.addUnits(programBytes / 4);
+        // RE2 parses a literal in quadratic time.
+        meter.addUnits(programBytes / 4 + (long) text.length() * text.length());
         meter.setAllocatedBytes(meter.getAllocatedBytes() + programBytes);
         if (expression == null) {
             // Compiling inside the cache would block event loops that need another entry of the same bucket.

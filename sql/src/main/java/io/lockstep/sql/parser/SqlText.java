@@ -1,10 +1,12 @@
 package io.lockstep.sql.parser;
 
 import com.google.common.collect.ImmutableSet;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class SqlText {
             if (isTerminator) {
                 if (hasTokens) {
                     statements.add(text.substring(start, token.start()));
+                    WorkMeter.chargeMemory(Values.estimateValueBytes(statements.getLast()));
                 }
                 start = token.end();
             }

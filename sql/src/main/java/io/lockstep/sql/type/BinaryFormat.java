@@ -146,7 +146,7 @@ public final class BinaryFormat {
     /** Layout, all int16: group count, weight of the first group, sign, scale, then the base-10,000 groups. */
     private static void writeNumeric(ByteWriter output, BigDecimal value) {
         ValueCosts.chargeValue(value, 0);
-        byte[] text = value.toPlainString().getBytes(UTF_8);
+        byte[] text = Decimals.format(value).getBytes(UTF_8);
         writeNumeric(output, text, 0, text.length);
     }
 

@@ -11,6 +11,7 @@ import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.storage.Decimals;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.HexFormat;
@@ -73,7 +74,7 @@ public final class TextFormat {
             case Long number -> formatLong(number, type.kind(), zone);
             case BigDecimal number -> {
                 ValueCosts.chargeValue(number, 0);
-                yield number.toPlainString();
+                yield Decimals.format(number);
             }
             case Double number -> NumberText.formatFloatingPoint(number, type.kind());
             case Boolean flag -> flag ? "t" : "f";

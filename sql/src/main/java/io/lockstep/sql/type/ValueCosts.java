@@ -99,6 +99,10 @@ public final class ValueCosts {
             if (!isSmall(value)) {
                 chargeValue(value, 0);
                 byteCount += Values.estimateValueBytes(value);
+                if (value instanceof BigDecimal number) {
+                    // The value keeps its text, in case a loop encodes the row later.
+                    var _ = Decimals.format(number);
+                }
             }
         }
         if (byteCount > 0) {
