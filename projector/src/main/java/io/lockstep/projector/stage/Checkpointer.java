@@ -37,7 +37,8 @@ final class Checkpointer {
     private final StageState state;
     private final StageOutput output;
     private final StageServices services;
-    private final RetentionLedger ledger;
+    private final Runnable wakeStage;
+private final RetentionLedger ledger;
     private @Nullable StoreUpdate spill;
     private boolean isWriting;
     private boolean isRequested;
@@ -53,11 +54,11 @@ final class Checkpointer {
     private long firstNeededCut;
 
     Checkpointer(
-            StageId stageId, StageCheckpoint checkpoint, StageState state, StageOutput output, StageServices services) {
+            StageId stageId, StageCheckpoint checkpoint, StageState state, StageOutput output, StageServices services, Runnable wakeStage) {
         this.stageId = stageId;
         this.state = state;
         this.output = output;
-        this.services = services;
+        this.services = services; this.wakeStage = wakeStage;
         ledger = new RetentionLedger(checkpoint.outputExtents(), services.outputRetentionBytes());
         checkpointCut = checkpoint.completedCut();
         writtenCheckpointCut = checkpointCut;
@@ -120,9 +121,7 @@ final class Checkpointer {
     }
 
     void close() {
-        isClosed = true;
-        reportPending();
-        services.scheduler().wake();
+        isClosed = true; reportPending();
     }
 
     private boolean isStateDue(boolean isInStep) {
@@ -202,6 +201,6 @@ final class Checkpointer {
         isWriting = false;
         writingBytes = 0;
         reportPending();
-        services.scheduler().wake();
+        wakeStage.run();
     }
 }

@@ -93,7 +93,7 @@ public final class Stage implements StepContext {
         completedCut = checkpoint.completedCut();
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
-        checkpointer = new Checkpointer(id, checkpoint, state, output, services);
+        checkpointer = new Checkpointer(id, checkpoint, state, output, services, () -> services.scheduler().wake(this));
     }
 
     public StageState state() {
@@ -150,7 +150,7 @@ public final class Stage implements StepContext {
     public void requestCheckpoint(long firstNeededCut) {
         // The subscriber of a change feed has no checkpoint that would hold back firstNeededCut.
         checkpointer.request(completedCut, Math.min(firstNeededCut, output.findOldestUnsentCut()));
-        services.scheduler().wake();
+        services.scheduler().wake(this);
     }
 
     /** Must not be called from within a slice. */

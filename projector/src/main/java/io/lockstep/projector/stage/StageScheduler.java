@@ -1,5 +1,8 @@
 package io.lockstep.projector.stage;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
@@ -30,13 +33,13 @@ public final class StageScheduler {
     private final StateCache cache;
     private final StreamPublisher publisher;
     private final long dirtyBudgetBytes;
-    private final ArrayDeque<Stage> waitingStages = new ArrayDeque<>();
-    private final ArrayDeque<Stage> backloggedStages = new ArrayDeque<>();
-    private final Set<Stage> wokenStages = new HashSet<>();
+    private final Set<Stage> stages = new LinkedHashSet<>();
+    private final SequencedSet<Stage> backloggedStages = new LinkedHashSet<>();
+    private final Set<Stage> wokenStages = new LinkedHashSet<>();
     private final SendPacer sendPacer;
     private long pendingBytes;
     private int writingStageCount;
-    private int stageCount;
+    private boolean hasStageAwaitingWrites;
     private int openStepCount;
     private boolean isSendScheduled;
     private boolean areAllStagesWoken;
@@ -60,8 +63,7 @@ public final class StageScheduler {
 
     /** Like {@link #wake()}, for an input of one stage. */
     public void wake(Stage stage) {
-        wokenStages.add(stage);
-        scheduleRound();
+        if (stages.contains(stage)) { wokenStages.add(stage); scheduleRound(); }
     }
 
     /** Sends the available frames after the events of this loop iteration. */
@@ -86,7 +88,7 @@ public final class StageScheduler {
 
     /** Returns how much a stage may leave unwritten. The steps that span slices share a further allowance. */
     long getDirtyLimitBytes(boolean isInStep) {
-        long limitBytes = divideDirtyBudget(stageCount);
+        long limitBytes = divideDirtyBudget(stages.size());
         return isInStep ? limitBytes + divideDirtyBudget(openStepCount) : limitBytes;
     }
 
@@ -94,23 +96,24 @@ public final class StageScheduler {
     void addPending(long byteCount, int writeCount) {
         pendingBytes += byteCount;
         writingStageCount += writeCount;
+if (writeCount < 0 && hasStageAwaitingWrites) { hasStageAwaitingWrites = false; wake(); }
     }
 
     /** Returns whether large values have taken the stages beyond their limits, so that no step may continue. */
     boolean mustAwaitWrites() {
-        return writingStageCount > 0 && pendingBytes > Math.max(dirtyBudgetBytes, MIN_PENDING_LIMIT_BYTES);
+        boolean mustWait = writingStageCount > 0 && pendingBytes > Math.max(dirtyBudgetBytes, MIN_PENDING_LIMIT_BYTES);
+ hasStageAwaitingWrites |= mustWait;
+ return mustWait;
     }
 
     void add(Stage stage) {
-        waitingStages.add(stage);
-        stageCount++;
-        wake();
+        stages.add(stage); wake(stage);
     }
 
     void remove(Stage stage) {
         wokenStages.remove(stage);
-        if (waitingStages.remove(stage) || backloggedStages.remove(stage)) {
-            stageCount--;
+        backloggedStages.remove(stage);
+if (stages.remove(stage)) {
             openStepCount -= stage.isInStep() ? 1 : 0;
         }
     }
@@ -125,14 +128,12 @@ public final class StageScheduler {
         if (backloggedStages.isEmpty()) {
             sendPacer.startBatch(loop.nowNanos(), publisher.subscriberCount());
         }
-        boolean runsAllStages = areAllStagesWoken;
+        List<Stage> runnableStages = List.copyOf(areAllStagesWoken ? stages : wokenStages);
         areAllStagesWoken = false;
-        for (int remaining = waitingStages.size(); remaining > 0; remaining--) {
-            Stage stage = waitingStages.remove();
-            if (wokenStages.remove(stage) || runsAllStages) {
+        wokenStages.clear();
+        for (Stage stage : runnableStages) {
+            if (!backloggedStages.contains(stage)) {
                 runSlice(stage);
-            } else {
-                waitingStages.add(stage);
             }
         }
         finishRound(0);
@@ -140,8 +141,7 @@ public final class StageScheduler {
 
     private void runBackloggedStage(long dueNanos) {
         isBacklogScheduled = false;
-        Stage stage = backloggedStages.poll();
-        if (stage != null) {
+        if (!backloggedStages.isEmpty()) { Stage stage = backloggedStages.removeFirst();
             long delayNanos = loop.nowNanos() - dueNanos;
             runSlice(stage);
             boolean isThrottled =
@@ -162,7 +162,7 @@ public final class StageScheduler {
             cache.evictExcess();
         }
         openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
-        (outcome == Stage.Outcome.YIELDED ? backloggedStages : waitingStages).add(stage);
+        if (outcome == Stage.Outcome.YIELDED) { backloggedStages.add(stage); }
     }
 
     private void sendFramesIfDue() {

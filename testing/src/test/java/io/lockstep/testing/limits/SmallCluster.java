@@ -87,18 +87,22 @@ final class SmallCluster implements AutoCloseable {
         check.run();
         finishPhase("reads after a clean restart");
 
-        probe.stop();
-        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-            nodes.killNode(nodeId);
-        }
-        nodes.startStoppedNodes();
-        probe.start();
+        killAndRestartNodes();
         check.run();
         verifyViews();
         finishPhase("reads and verify after a kill");
     }
 
-    /** Asserts that no node has exited and no page read has failed, and prints the page's latency since the last call. */
+    void killAndRestartNodes() throws IOException, SQLException {
+probe.stop();
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            nodes.killNode(nodeId);
+        }
+        nodes.startStoppedNodes();
+        probe.start();
+}
+
+/** Asserts that no node has exited and no page read has failed, and prints the page's latency since the last call. */
     void finishPhase(String name) throws Exception {
         assertThat(nodes.getStatus())
                 .as("nodes after %s, with logs in %s", name, nodes.directory())
