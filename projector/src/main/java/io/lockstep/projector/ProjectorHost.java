@@ -50,7 +50,8 @@ public final class ProjectorHost {
         store = new ProjectorStore(stores);
         checkpointServer = new CheckpointServer(loop, store, this::hasCheckpoint);
         // Each worker receives the shards' entries and writes to sockets by itself, so a small node has only one.
-        int workerCount = Math.clamp(runtime.loopCount() / 2 - 1, 1, MAX_WORKER_COUNT);
+        int workerCount =
+                Math.clamp(Math.min(runtime.loopCount() / 2 - 1, memory.maxWorkerCount()), 1, MAX_WORKER_COUNT);
         var cacheBudget = new CacheBudget(memory.stateBytes() * 3 / 4, workerCount);
         var resources = new ProjectorWorker.Resources(
                 runtime,

@@ -1,5 +1,6 @@
 package io.lockstep.projector;
 
+import com.google.common.primitives.Ints;
 import io.lockstep.projector.input.InputMemory;
 import io.lockstep.runtime.Endpoint;
 
@@ -7,12 +8,18 @@ import io.lockstep.runtime.Endpoint;
  * The heap of a node's projector role, for all its dataflows together.
  *
  * @param stateBytes bounds the cached operator state and the unwritten output
+ * @param maxWorkerCount how many event loops may each process a large value at the same time
  */
-public record ProjectorMemory(long stateBytes, InputMemory input) {
+public record ProjectorMemory(long stateBytes, int maxWorkerCount, InputMemory input) {
     private static final int MIN_VALUE_LIMIT_BYTES = 17 << 20;
+    private static final long MIN_BYTES_PER_WORKER = 48 << 20;
+
+    public ProjectorMemory(long stateBytes, InputMemory input) {
+        this(stateBytes, Ints.saturatedCast(stateBytes / MIN_BYTES_PER_WORKER), input);
+    }
 
     /** Returns the limit for one computed row, sort key or change, of which an operator holds several copies. */
-    int getMaxValueBytes() {
-        return Math.clamp(stateBytes * 2 / 5, MIN_VALUE_LIMIT_BYTES, Endpoint.MAX_MESSAGE_BYTES);
+    int computeMaxValueBytes(int workerCount) {
+        return Math.clamp(stateBytes / workerCount * 2 / 5, MIN_VALUE_LIMIT_BYTES, Endpoint.MAX_MESSAGE_BYTES);
     }
 }

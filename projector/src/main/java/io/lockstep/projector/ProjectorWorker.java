@@ -177,7 +177,7 @@ final class ProjectorWorker {
                         publisher,
                         scheduler,
                         OUTPUT_RETENTION_BYTES,
-                        resources.memory().getMaxValueBytes(),
+                        resources.memory().computeMaxValueBytes(workerCount),
                         () -> usableDiskBytes),
                 new ShardInputs(
                         runtime,

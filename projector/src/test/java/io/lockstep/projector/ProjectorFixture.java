@@ -34,6 +34,7 @@ import io.lockstep.sql.parser.SqlParser;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.SortKey;
+import io.lockstep.storage.StateStoreFactory;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +43,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -65,6 +65,13 @@ final class ProjectorFixture {
 
     final Simulation simulation;
     final FakeShards shards;
+
+    /** The input pools of the projectors that have been started. */
+    final List<MemoryPool> pools = new ArrayList<>();
+
+    int compilerVersion = DataflowDefinition.COMPILER_VERSION;
+    ReplicaAdmission admission = ReplicaAdmission.UNRESTRICTED;
+    UnaryOperator<StateStoreFactory> storeDecorator = UnaryOperator.identity();
     private final NodeRuntime driver;
     private final long memoryBytes;
     private final int nodePairCount;
@@ -105,20 +112,26 @@ final class ProjectorFixture {
     void startProjector(int nodeId, int loopCount) {
         SimulatedNode node = simulation.node(nodeId);
         var host = new ProjectorHost(
-                node.start(loopCount), node.stateStores(), cluster, ReplicaAdmission.UNRESTRICTED, createMemory());
+                node.start(loopCount), storeDecorator.apply(node.stateStores()), cluster, admission, createMemory());
         progressSources.put(nodeId, host::listProgress);
     }
 
     private ProjectorMemory createMemory() {
-        Function<String, MemoryPool> pools = name -> new MemoryPool(name, memoryBytes / 8);
+
         return new ProjectorMemory(
                 memoryBytes,
+                Integer.MAX_VALUE,
                 new InputMemory(
-                        pools.apply("entries"),
-                        pools.apply("cuts"),
-                        pools.apply("spilled_pages"),
-                        pools.apply("scan_pages"),
-                        pools.apply("wide_scan_pages")));
+                        createPool("entries"),
+                        createPool("cuts"),
+                        createPool("spilled_pages"),
+                        createPool("scan_pages"),
+                        createPool("wide_scan_pages")));
+    }
+
+    private MemoryPool createPool(String name) {
+        pools.add(new MemoryPool(name, memoryBytes / 8));
+        return pools.getLast();
     }
 
     List<ReplicaProgress> getProgress(int nodeId) {
@@ -139,7 +152,8 @@ final class ProjectorFixture {
                 isFlat,
                 cluster.latestCut(),
                 projectorPartitions,
-                viewPartitions);
+                viewPartitions,
+                compilerVersion);
         var dataflow = new Dataflow(
                 definition,
                 IntStream.range(0, projectorPartitions)

@@ -74,8 +74,11 @@ final class ViewModel implements StreamSubscriber.Listener {
     @Override
     public void onFramesAvailable() {
         for (Frame frame = subscription.poll(); frame != null; frame = subscription.poll()) {
-            assertThat(frame.payload().length).isLessThan(2 * Frame.TARGET_PAYLOAD_BYTES);
+
             for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); changeCount++) {
+                assertThat(change.keyOffset())
+                        .as("offset of a change in its frame")
+                        .isLessThan(Frame.TARGET_PAYLOAD_BYTES + Long.BYTES);
                 applyChange(change);
             }
             appliedCut = frame.nextPosition().cut() - 1;

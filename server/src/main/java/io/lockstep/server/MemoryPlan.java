@@ -36,6 +36,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         PROJECTOR_SPILLED_PAGES,
         PROJECTOR_WIDE_SCAN_PAGES,
         QUERY_OPERATORS,
+        WRITE_SETS,
     }
 
     /** Divides {@code totalBytes} between the views, which are in native memory, and the heap. */
@@ -79,7 +80,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
                 case SESSIONS -> Math.max(getBudget(Role.GATEWAY) / 4, 80L << 20);
                 case WIDE_ROWS -> Math.max(getBudget(Role.GATEWAY) / 8, 50L << 20);
                 case COMPUTATIONS -> Math.max(getBudget(Role.GATEWAY) / 2, 104L << 20);
-                case LARGE_ARRAYS -> heapBytes() / 5;
+                case LARGE_ARRAYS, WRITE_SETS -> heapBytes() / 5;
                 case PROJECTOR_CUTS -> getBudget(Role.PROJECTOR) / 4;
                 case PROJECTOR_SCAN_PAGES -> getBudget(Role.PROJECTOR) / 8;
                 case PROJECTOR_ENTRIES, PROJECTOR_SPILLED_PAGES, PROJECTOR_WIDE_SCAN_PAGES ->

@@ -102,7 +102,12 @@ public final class Node {
         StatusReporter reporter = joined.statusReporter();
         reporter.addCaughtUpCondition(() -> !isShuttingDown);
         if (config.hasRole(Role.SHARD)) {
-            shardLanes.startShards(stores, cluster, reporter, config.memory().getBudget(Role.SHARD));
+            shardLanes.startShards(
+                    stores,
+                    cluster,
+                    reporter,
+                    createPool(MemoryPlan.Pool.WRITE_SETS),
+                    config.memory().getBudget(Role.SHARD));
         }
         var guard = new CrashLoopGuard(runtime, cluster, joined::listProgress);
         crashLoopGuard = guard;

@@ -12,6 +12,7 @@ import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.shard.ShardHost;
 import io.lockstep.storage.StateStoreFactory;
 import java.util.ArrayList;
@@ -41,7 +42,12 @@ final class ShardLanes {
         return List.copyOf(replicationHosts);
     }
 
-    void startShards(StateStoreFactory stores, ClusterView view, StatusReporter reporter, long memoryBytes) {
+    void startShards(
+            StateStoreFactory stores,
+            ClusterView view,
+            StatusReporter reporter,
+            MemoryPool writeSets,
+            long memoryBytes) {
         cluster = view;
         for (int index = 0; index < laneCount; index++) {
             ShardHost host = new ShardHost(
@@ -51,6 +57,7 @@ final class ShardLanes {
                     stores,
                     view,
                     reporter,
+                    writeSets,
                     memoryBytes / laneCount);
             reporter.addCaughtUpCondition(host::isCaughtUp);
         }

@@ -25,6 +25,7 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.shard.leader.LeaderServices;
 import io.lockstep.shard.scan.UndoBudget;
@@ -69,6 +70,7 @@ public final class ShardHost implements AutoCloseable {
             StateStoreFactory stores,
             ClusterView cluster,
             StatusReporter reporter,
+            MemoryPool writeSets,
             long memoryBytes) {
         this.lane = lane;
         this.loop = runtime.loop(lane.lane());
@@ -80,7 +82,7 @@ public final class ShardHost implements AutoCloseable {
                         runtime.network(), Service.SHARD.addressOn(runtime.nodeId(), lane.lane()), this::onMessage)
                 .endpoint();
         LeaderServices leaderServices =
-                new LeaderServices(runtime, endpoint, cluster, store, replication, memoryBytes * 5 / 8);
+                new LeaderServices(runtime, endpoint, cluster, store, replication, writeSets, memoryBytes * 5 / 8);
         this.context = new ShardReplica.Context(
                 runtime.nodeId(),
                 endpoint,

@@ -22,12 +22,12 @@ class ScanPinTest {
     void scansRecentCutAfterOldCutsExhaustUndoBudget() {
         List<Cut> oldCuts =
                 LongStream.range(0, 12).mapToObj(this::insertAndAwaitCut).toList();
-        insertRows(1000, 10_000);
+        insertRows(1000, 20_000);
         oldCuts.forEach(cluster.scanner::pin);
         cluster.simulation.runFor(Duration.ofSeconds(1));
         Cut recentCut = insertAndAwaitCut(12);
         insertAndAwaitCut(13);
-        assertThat(cluster.scan(recentCut, storageId)).hasSize(10_013);
+        assertThat(cluster.scan(recentCut, storageId)).hasSize(20_013);
     }
 
     @Test

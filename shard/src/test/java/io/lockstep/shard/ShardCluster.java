@@ -26,6 +26,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -68,6 +69,7 @@ final class ShardCluster {
     final NodeRuntime clientRuntime;
     final ShardClient client;
     final ShardScanner scanner;
+    final List<MemoryPool> writeSetPools = new ArrayList<>();
     /** Cuts do not advance for these shards. */
     final Set<Integer> delayedShardIds = new HashSet<>();
 
@@ -106,6 +108,7 @@ final class ShardCluster {
                 Service.REPLICATION.addressOn(nodeId),
                 ReplicationOptions.forMemoryBudget(1 << 20),
                 (_, _) -> 0);
+        writeSetPools.add(new MemoryPool("write_sets", 24 << 20));
         hosts.put(
                 nodeId,
                 new ShardHost(
@@ -115,6 +118,7 @@ final class ShardCluster {
                         storeDecorator.apply(simulation.node(nodeId).stateStores()),
                         view,
                         new PositionRecorder(nodeId),
+                        writeSetPools.getLast(),
                         memoryBytes));
     }
 

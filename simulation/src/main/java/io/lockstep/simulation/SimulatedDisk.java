@@ -18,10 +18,10 @@ import java.util.random.RandomGenerator;
 
 /** An in-memory {@link Disk} with injectable faults. */
 public final class SimulatedDisk implements Disk {
-    private static final long USABLE_BYTES = 1L << 40;
 
     private final RandomGenerator random;
     private final NavigableMap<String, FileContent> files = new TreeMap<>();
+    private long usableBytes = 1L << 40;
     private boolean full;
     private boolean failNextSync;
     private boolean interruptAtSync;
@@ -73,7 +73,12 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public long usableBytes() {
-        return full ? 0 : USABLE_BYTES;
+        return full ? 0 : usableBytes;
+    }
+
+    /** Sets the free space that the disk reports, which writes do not change. */
+    public void setUsableBytes(long byteCount) {
+        usableBytes = byteCount;
     }
 
     public long usedBytes() {

@@ -248,9 +248,13 @@ final class RocksStateStore implements StateStore {
         private static final int TYPE_RANGE_DELETION = 0xF;
         private static final int MAX_SERIALIZED_BYTES = 4_000_000;
 
+        /** RocksDB limits the number of memtables, and such a value makes one several times its nominal size. */
+        private static final int MIN_FLUSHED_VALUE_BYTES = 4 << 20;
+
         private final ByteWriter output = new ByteWriter(1024);
         private int recordCount;
         private boolean hasRangeDeletion;
+        private boolean hasLargeValue;
 
         /** The changes beyond {@link #MAX_SERIALIZED_BYTES}, which are passed one by one so that the heap holds no copy. */
         private final List<DeferredChange> deferredChanges = new ArrayList<>();
@@ -268,6 +272,7 @@ final class RocksStateStore implements StateStore {
 
         @Override
         public void put(byte[] key, byte[] array, int offset, int length) {
+            hasLargeValue |= length >= MIN_FLUSHED_VALUE_BYTES;
             if (shouldDefer(key.length + length)) {
                 deferredChanges.add(batch -> batch.put(
                         key, length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length)));
@@ -327,6 +332,9 @@ final class RocksStateStore implements StateStore {
                     }
                 });
                 runModification(() -> database.write(hasRangeDeletion ? writeOptions : hintedWriteOptions, batch));
+            }
+            if (hasLargeValue) {
+                flush();
             }
         }
     }

@@ -29,6 +29,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private static final String DELETED_SUFFIX = ".deleted";
     private static final long MEBIBYTE = 1 << 20;
     private static final int MIN_BLOB_BYTES = 16 << 10;
+    private static final int MIN_WIDE_VALUE_BYTES = 256 << 10;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int TARGET_SORTED_RUN_COUNT = 8;
     /** A sorted batch skips fewer keys in a small memtable, which saves a third of its cost. */
@@ -56,11 +57,11 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
         this.writeBuffers = new WriteBufferManager(memoryBytes / 2, cache);
         this.options = createOptions(memoryBytes);
         this.blobOptions = createOptions(memoryBytes)
-                .setEnableBlobFiles(true)
                 .setMinBlobSize(MIN_BLOB_BYTES)
+                .setBlobCompressionType(CompressionType.NO_COMPRESSION)
                 .setBlobFileSize(16 * MEBIBYTE)
                 // Keeps values that do live long from pinning their files, once there are 50 files.
-                .setEnableBlobGarbageCollection(true)
+
                 .setBlobGarbageCollectionAgeCutoff(0.02);
     }
 
@@ -82,6 +83,11 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
                 // Reclaims the space of deleted ranges in a store that receives few writes.
                 .setPeriodicCompactionSeconds(Duration.ofDays(1).toSeconds())
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                // An iterator or a compaction holds one block of every sorted run, so no block may hold a wide row.
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(MIN_WIDE_VALUE_BYTES)
+                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setEnableBlobGarbageCollection(true)
                 .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
                 // Incremental writeback keeps a flush from delaying the fsync of the write-ahead log.
                 .setBytesPerSync(MEBIBYTE)

@@ -48,6 +48,33 @@ class RocksStateStoreTest {
     }
 
     @Test
+    void appliesALargeBatchInOrderAndReclaimsItsSpace() throws IOException {
+        byte[] value = new byte[1 << 20];
+        new Random(1).nextBytes(value);
+        try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20);
+                StateStore store = factory.openWithShortLivedValues("example")) {
+            StateStore.Batch insertion = store.newBatch();
+            IntStream.range(0, 20).forEach(key -> insertion.put(createKey(key), value));
+            insertion.deleteRange(createKey(1), createKey(4));
+            insertion.put(createKey(2), value, 7, 1);
+            insertion.delete(createKey(0));
+            insertion.write();
+            store.flush();
+            assertThat(scanKeys(store, 0, 5, false)).containsExactly(2, 4);
+            assertThat(store.get(createKey(2))).containsExactly(value[7]);
+
+            StateStore.Batch deletion = store.newBatch();
+            deletion.deleteRange(createKey(4), createKey(20));
+            deletion.write();
+            store.reclaimSpace(createKey(4), createKey(20));
+            assertThat(MoreFiles.listFiles(directory.resolve("example")).stream()
+                            .mapToLong(path -> path.toFile().length())
+                            .sum())
+                    .isLessThan(2L * value.length);
+        }
+    }
+
+    @Test
     void appliesBatchesInOrderAndKeepsThemAfterFlush() {
         try (RocksStateStoreFactory factory = new RocksStateStoreFactory(directory, 16 << 20)) {
             try (StateStore store = factory.open("example")) {

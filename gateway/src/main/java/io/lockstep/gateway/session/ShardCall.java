@@ -63,6 +63,10 @@ public final class ShardCall {
 
     void setResult(StatementResult value) {
         result = value;
+        if (statement.rows() != null) {
+            // A statement keeps all its calls, whose rows may add up to the size of a transaction.
+            statement = statement.withoutRows();
+        }
     }
 
     CompletableFuture<Void> replan(Session session) {

@@ -38,7 +38,7 @@ final class Checkpointer {
     private final StageOutput output;
     private final StageServices services;
     private final Runnable wakeStage;
-private final RetentionLedger ledger;
+    private final RetentionLedger ledger;
     private @Nullable StoreUpdate spill;
     private boolean isWriting;
     private boolean isRequested;
@@ -54,11 +54,17 @@ private final RetentionLedger ledger;
     private long firstNeededCut;
 
     Checkpointer(
-            StageId stageId, StageCheckpoint checkpoint, StageState state, StageOutput output, StageServices services, Runnable wakeStage) {
+            StageId stageId,
+            StageCheckpoint checkpoint,
+            StageState state,
+            StageOutput output,
+            StageServices services,
+            Runnable wakeStage) {
         this.stageId = stageId;
         this.state = state;
         this.output = output;
-        this.services = services; this.wakeStage = wakeStage;
+        this.services = services;
+        this.wakeStage = wakeStage;
         ledger = new RetentionLedger(checkpoint.outputExtents(), services.outputRetentionBytes());
         checkpointCut = checkpoint.completedCut();
         writtenCheckpointCut = checkpointCut;
@@ -121,7 +127,8 @@ private final RetentionLedger ledger;
     }
 
     void close() {
-        isClosed = true; reportPending();
+        isClosed = true;
+        reportPending();
     }
 
     private boolean isStateDue(boolean isInStep) {

@@ -93,7 +93,13 @@ public final class Stage implements StepContext {
         completedCut = checkpoint.completedCut();
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
-        checkpointer = new Checkpointer(id, checkpoint, state, output, services, () -> services.scheduler().wake(this));
+        checkpointer = new Checkpointer(
+                id,
+                checkpoint,
+                state,
+                output,
+                services,
+                () -> services.scheduler().wake(this));
     }
 
     public StageState state() {

@@ -1,15 +1,13 @@
 package io.lockstep.projector.stage;
 
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.runtime.EventLoop;
-import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -63,7 +61,10 @@ public final class StageScheduler {
 
     /** Like {@link #wake()}, for an input of one stage. */
     public void wake(Stage stage) {
-        if (stages.contains(stage)) { wokenStages.add(stage); scheduleRound(); }
+        if (stages.contains(stage)) {
+            wokenStages.add(stage);
+            scheduleRound();
+        }
     }
 
     /** Sends the available frames after the events of this loop iteration. */
@@ -96,24 +97,28 @@ public final class StageScheduler {
     void addPending(long byteCount, int writeCount) {
         pendingBytes += byteCount;
         writingStageCount += writeCount;
-if (writeCount < 0 && hasStageAwaitingWrites) { hasStageAwaitingWrites = false; wake(); }
+        if (writeCount < 0 && hasStageAwaitingWrites) {
+            hasStageAwaitingWrites = false;
+            wake();
+        }
     }
 
     /** Returns whether large values have taken the stages beyond their limits, so that no step may continue. */
     boolean mustAwaitWrites() {
         boolean mustWait = writingStageCount > 0 && pendingBytes > Math.max(dirtyBudgetBytes, MIN_PENDING_LIMIT_BYTES);
- hasStageAwaitingWrites |= mustWait;
- return mustWait;
+        hasStageAwaitingWrites |= mustWait;
+        return mustWait;
     }
 
     void add(Stage stage) {
-        stages.add(stage); wake(stage);
+        stages.add(stage);
+        wake(stage);
     }
 
     void remove(Stage stage) {
         wokenStages.remove(stage);
         backloggedStages.remove(stage);
-if (stages.remove(stage)) {
+        if (stages.remove(stage)) {
             openStepCount -= stage.isInStep() ? 1 : 0;
         }
     }
@@ -141,7 +146,8 @@ if (stages.remove(stage)) {
 
     private void runBackloggedStage(long dueNanos) {
         isBacklogScheduled = false;
-        if (!backloggedStages.isEmpty()) { Stage stage = backloggedStages.removeFirst();
+        if (!backloggedStages.isEmpty()) {
+            Stage stage = backloggedStages.removeFirst();
             long delayNanos = loop.nowNanos() - dueNanos;
             runSlice(stage);
             boolean isThrottled =
@@ -162,7 +168,9 @@ if (stages.remove(stage)) {
             cache.evictExcess();
         }
         openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
-        if (outcome == Stage.Outcome.YIELDED) { backloggedStages.add(stage); }
+        if (outcome == Stage.Outcome.YIELDED) {
+            backloggedStages.add(stage);
+        }
     }
 
     private void sendFramesIfDue() {

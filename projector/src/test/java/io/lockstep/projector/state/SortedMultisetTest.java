@@ -8,10 +8,12 @@ import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,39 @@ class SortedMultisetTest {
             }
         }
         writeBack(state, store);
+        List<byte[]> storedKeys = new ArrayList<>();
+        store.scan(new byte[] {1}, new byte[] {2}, false, (key, _) -> storedKeys.add(key));
+        assertThat(storedKeys).isEmpty();
+    }
+
+    @Test
+    void sortsLongElementsAndDeletesTheirChunks() {
+        SimulatedNode node = new Simulation(2).node(0);
+        RandomGenerator random = node.start().loop(0).random();
+        StateStore store = node.stateStores().open("state");
+        var cache = new StateCache(store, new CacheBudget(CACHE_BYTES, 1));
+        var state = new StageState(cache, new byte[] {1}, false);
+        var table = new MultisetTable(state);
+        byte[] longKey = new byte[100_000];
+        TreeSet<byte[]> expected = new TreeSet<>(Arrays::compareUnsigned);
+
+        for (int i = 0; i < 1000 || !expected.isEmpty(); i++) {
+            int[] lengths = {1023, 1055, 8191, (128 << 10) - 1, 300_000};
+            byte[] element = new byte[lengths[random.nextInt(lengths.length)] + random.nextInt(3)];
+            element[element.length - 1 - random.nextInt(2)] = (byte) (random.nextInt(3) * 100);
+            SortedMultiset actual = table.get(longKey);
+            SortedMultiset.Cursor higher = actual.findHigher(element);
+            assertThat(Arrays.equals(higher == null ? null : higher.element(), expected.higher(element)))
+                    .isTrue();
+
+            byte[] changed = i < 1000 ? element : expected.first();
+            boolean isInserted = !expected.remove(changed) && expected.add(changed);
+            actual.add(changed, isInserted ? 1 : -1);
+            assertThat(state.dirtyBytes()).isLessThan(400_000);
+            writeBack(state, store);
+            cache.evictExcess();
+        }
+
         List<byte[]> storedKeys = new ArrayList<>();
         store.scan(new byte[] {1}, new byte[] {2}, false, (key, _) -> storedKeys.add(key));
         assertThat(storedKeys).isEmpty();

@@ -79,4 +79,23 @@ public final class EntryFormat {
             output.writeLengthPrefixed(after);
         }
     }
+
+    /** Returns how much {@link #writeTransactionHeader} writes. */
+    public static int computeHeaderBytes(byte[] requestRecord) {
+        return 1 + computeFieldBytes(requestRecord.length);
+    }
+
+    /** Returns how much {@link #writeChange} writes. */
+    public static int computeChangeBytes(
+            long storageId, int keyLength, byte @Nullable [] before, byte @Nullable [] after) {
+        return 1
+                + ByteWriter.countVarLongBytes(storageId)
+                + computeFieldBytes(keyLength)
+                + (before == null ? 0 : computeFieldBytes(before.length))
+                + (after == null ? 0 : computeFieldBytes(after.length));
+    }
+
+    private static int computeFieldBytes(int length) {
+        return ByteWriter.countVarLongBytes(length) + length;
+    }
 }

@@ -22,6 +22,10 @@ public record ShardStatement(ShardPlan plan, @Nullable Object[] parameters, byte
         return new ShardStatement(newPlan, parameters, rows, isPartial);
     }
 
+    public ShardStatement withoutRows() {
+        return new ShardStatement(plan, parameters, null, isPartial);
+    }
+
     /** Estimates the size of {@code values} in a message or a buffer, for admission and batching. */
     public static long estimateBytes(@Nullable Object[] values) {
         long byteCount = 0;

@@ -131,7 +131,7 @@ public final class ByteWriter {
 
     /** Writes {@code value} as unsigned, so a negative value takes ten bytes. */
     public void writeVarLong(long value) {
-        byte[] target = reserve(MAX_VARINT_BYTES);
+        byte[] target = array.length - size >= MAX_VARINT_BYTES ? array : reserve(countVarLongBytes(value));
         int offset = size;
         long remaining = value;
         while ((remaining & ~0x7FL) != 0) {
@@ -140,6 +140,11 @@ public final class ByteWriter {
         }
         target[offset++] = (byte) remaining;
         size = offset;
+    }
+
+    /** Returns how many bytes {@link #writeVarLong} writes for {@code value}. */
+    public static int countVarLongBytes(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
     }
 
     /** Writes {@code value} in zigzag form, which is short for small magnitudes. */

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.BulkMessage;
+import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
@@ -16,10 +18,14 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +37,8 @@ class PeerNetworkTest {
     private static final Address ECHO = new Address(1, 1, 1);
 
     record Payload(byte[] bytes) implements Message {}
+
+    record BulkPayload(byte[] bytes) implements BulkMessage {}
 
     @TempDir
     Path directory;
@@ -50,6 +58,41 @@ class PeerNetworkTest {
     void refusesNodeWithAnotherSecret(boolean tls) throws Exception {
         assertThat(callEcho("b".repeat(32), tls, tls, new Payload(new byte[1]), 2))
                 .isEmpty();
+    }
+
+    @Test
+    void receiverWithoutMemoryDropsOnlyLargeBulkMessagesAndKeepsTheOrder() throws Exception {
+        InetSocketAddress serverAddress = findFreeAddress();
+        try (SystemRuntime server = startNode(1, serverAddress, SECRET, false);
+                SystemRuntime caller = startNode(0, findFreeAddress(), SECRET, false)) {
+            BlockingQueue<Integer> receivedSizes = new LinkedBlockingQueue<>();
+            server.network()
+                    .bind(
+                            ECHO,
+                            (_, message) -> receivedSizes.add(
+                                    message instanceof BulkPayload(byte[] bytes)
+                                            ? bytes.length
+                                            : ((Payload) message).bytes().length));
+            MemoryPool pool = server.largeArrays().getPool();
+            pool.forceReserve(pool.getCapacityBytes());
+            caller.network().setPeerAddress(1, "127.0.0.1:" + serverAddress.getPort());
+            Endpoint sender = caller.network().bindEphemeral(0, (_, _) -> {});
+            caller.loop(0).execute(() -> sender.send(ECHO, new Payload(new byte[0])));
+            assertThat(receivedSizes.take()).isZero();
+
+            caller.loop(0)
+                    .execute(() -> Stream.of(
+                                    new Payload(new byte[1]),
+                                    new BulkPayload(new byte[5_000_000]),
+                                    new Payload(new byte[6_000_000]),
+                                    new BulkPayload(new byte[2]))
+                            .forEach(message -> sender.send(ECHO, message)));
+
+            assertThat(List.of(receivedSizes.take(), receivedSizes.take(), receivedSizes.take()))
+                    .containsExactly(1, 6_000_000, 2);
+            assertThat(pool.getReservedBytes()).isEqualTo(pool.getCapacityBytes());
+            assertThat(caller.largeArrays().getPool().getReservedBytes()).isZero();
+        }
     }
 
     @Test

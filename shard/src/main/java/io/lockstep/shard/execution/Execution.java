@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class Execution {
     private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
 
+    /** A result is encoded in a growing buffer, and then copied. */
+    private static final int HEAP_BYTES_PER_RESULT_BYTE = 2;
+
     private final int shardId;
     private final int shardCount;
     private final Operation.Execute operation;
@@ -36,6 +39,8 @@ public final class Execution {
     private final List<RemoteReference> remoteReferences = new ArrayList<>();
     private @Nullable SqlError error;
     private long resultBytes;
+    private long memoryAllowanceBytes = Long.MAX_VALUE;
+    private boolean isFinished;
 
     public Execution(
             int shardId,
@@ -55,15 +60,27 @@ public final class Execution {
         this.firstStatementIndex = writeSet.statementCount();
     }
 
+    /** Limits the heap for the whole write set and the results in later runs. */
+    public void setMemoryAllowance(long byteCount) {
+        memoryAllowanceBytes = byteCount;
+    }
+
+    /** Returns whether a run has returned true. */
+    public boolean isFinished() {
+        return isFinished;
+    }
+
     /**
      * Runs all statements from the first.
      *
-     * @return false if {@code source} threw {@link WouldBlockException}, in which case run it again on another source
+     * @return false if {@code source} threw {@link WouldBlockException} or the memory allowance did not suffice, in which
+     *     case run it again on another source or with more memory
      */
     public boolean run(RowReader source) {
         truncate(0);
         writeSet.startRequest();
         resultBytes = 0;
+        writeSet.setHeapAllowance(memoryAllowanceBytes);
         RowReader rows = writeSet.applyTo(source);
         try {
             for (int index = 0; index < plans.size(); index++) {
@@ -76,6 +93,7 @@ public final class Execution {
                     operation.mode() != Operation.Mode.COMMIT || !writeSet.hasOpenStatement(),
                     "commit within a statement");
         } catch (WouldBlockException e) {
+            truncate(0);
             return false;
         } catch (SqlException e) {
             failAt(results.size(), e.error());
@@ -88,6 +106,7 @@ public final class Execution {
                     results.size(),
                     new SqlError(SqlState.INTERNAL_ERROR, "internal error on shard " + shardId + ": " + e));
         }
+        isFinished = true;
         return true;
     }
 
@@ -123,6 +142,9 @@ public final class Execution {
     void addResultBytes(int byteCount) {
         resultBytes += byteCount;
         SizeLimit.RESULT.check(resultBytes);
+        if (HEAP_BYTES_PER_RESULT_BYTE * resultBytes + writeSet.estimateHeapBytes() > memoryAllowanceBytes) {
+            throw new WouldBlockException();
+        }
     }
 
     int shardId() {

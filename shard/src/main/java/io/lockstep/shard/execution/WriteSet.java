@@ -3,6 +3,7 @@ package io.lockstep.shard.execution;
 import com.google.common.collect.Lists;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.shard.state.OverlayScan;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.shard.state.StorageKeys;
@@ -22,6 +23,9 @@ public final class WriteSet {
     public static final int MAX_BYTES = 64 << 20;
 
     private static final int CHANGE_OVERHEAD_BYTES = 32;
+
+    /** The objects for one change here, among the leader's recent writes, and in the store's batch. */
+    private static final int CHANGE_HEAP_BYTES = 250;
 
     /**
      * The net change of one key. A null image means that the key is absent.
@@ -46,6 +50,7 @@ public final class WriteSet {
 
     private @Nullable List<StatementPart> parts;
     private long sizeBytes;
+    private long heapAllowanceBytes = Long.MAX_VALUE;
 
     public int statementCount() {
         return statementStarts.size();
@@ -53,6 +58,15 @@ public final class WriteSet {
 
     public long sizeBytes() {
         return sizeBytes;
+    }
+
+    public long estimateHeapBytes() {
+        return sizeBytes + (long) undoLog.size() * CHANGE_HEAP_BYTES;
+    }
+
+    /** Makes a write throw {@link WouldBlockException} once {@link #estimateHeapBytes} exceeds {@code byteCount}. */
+    void setHeapAllowance(long byteCount) {
+        heapAllowanceBytes = byteCount;
     }
 
     public boolean isEmpty() {
@@ -143,6 +157,9 @@ public final class WriteSet {
         undoLog.add(new Undo(key, previous, sizeBytes));
         sizeBytes += CHANGE_OVERHEAD_BYTES + key.bytes().length + getLength(current) + getLength(value);
         SizeLimit.TRANSACTION.check(sizeBytes);
+        if (estimateHeapBytes() > heapAllowanceBytes) {
+            throw new WouldBlockException();
+        }
     }
 
     private static int getLength(byte @Nullable [] image) {
@@ -173,7 +190,10 @@ public final class WriteSet {
 
     public byte[] encodeEntry(RequestRecord request) {
         byte[] requestRecord = request.encode();
-        ByteWriter output = new ByteWriter((int) sizeBytes + requestRecord.length);
+        ByteWriter output = new ByteWriter(
+                sizeBytes < LargeArrays.MIN_BYTES
+                        ? (int) sizeBytes + requestRecord.length
+                        : computeEntryBytes(requestRecord));
         EntryFormat.writeTransactionHeader(output, requestRecord);
         for (Change change : changes.values()) {
             byte[] key = change.key().bytes();
@@ -188,6 +208,22 @@ public final class WriteSet {
                         change.after());
             }
         }
-        return output.toByteArray();
+        return output.size() == output.array().length ? output.array() : output.toByteArray();
+    }
+
+    /** The exact size saves a copy of the entry. */
+    private int computeEntryBytes(byte[] requestRecord) {
+        int byteCount = EntryFormat.computeHeaderBytes(requestRecord);
+        for (Change change : changes.values()) {
+            byte[] key = change.key().bytes();
+            if (!Arrays.equals(change.before(), change.after())) {
+                byteCount += EntryFormat.computeChangeBytes(
+                        StorageKeys.getStorageId(key),
+                        key.length - StorageKeys.TABLE_PREFIX_BYTES,
+                        change.before(),
+                        change.after());
+            }
+        }
+        return byteCount;
     }
 }

@@ -18,7 +18,12 @@ import java.util.function.Predicate;
  * answer back until everything that it was derived from has committed. After {@link #close} no callback runs.
  */
 final class LeaderLog {
+    private static final long MIN_LARGE_PROPOSAL_BYTES = 64 << 10;
+
     private record Waiter(long index, Runnable callback) {}
+
+    /** A proposal whose rows count against {@link LeaderServices#writeSets} until the store has them. */
+    private record LargeProposal(long index, long heapBytes) {}
 
     private final LeaderServices services;
     private final ReplicatedGroup group;
@@ -26,6 +31,7 @@ final class LeaderLog {
     private final LeaderRows rows;
     private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
     private final Queue<Waiter> readWaiters = new ArrayDeque<>();
+    private final Queue<LargeProposal> largeProposals = new ArrayDeque<>();
     private long catalogVersion;
     private boolean closed;
 
@@ -56,8 +62,14 @@ final class LeaderLog {
     }
 
     void propose(WriteSet writeSet, RequestRecord request, LongConsumer onCommitted) {
-        long index = group.propose(writeSet.encodeEntry(request)).index();
+        byte[] payload = writeSet.encodeEntry(request);
+        long index = group.propose(payload).index();
         rows.addProposal(index, writeSet);
+        if (writeSet.sizeBytes() >= MIN_LARGE_PROPOSAL_BYTES) {
+            rows.shareWideRows(index, payload);
+            services.writeSets.forceReserve(writeSet.estimateHeapBytes());
+            largeProposals.add(new LargeProposal(index, writeSet.estimateHeapBytes()));
+        }
         commitWaiters.add(new Waiter(index, () -> onCommitted.accept(index)));
     }
 
@@ -86,6 +98,15 @@ final class LeaderLog {
             onFinished.run();
             return;
         }
+        readOffLoop(reader, () -> {
+            if (!closed) {
+                onFinished.run();
+            }
+        });
+    }
+
+    /** Runs {@code reader} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
+    void readOffLoop(Predicate<RowReader> reader, Runnable onFinished) {
         LeaderRows.Frozen frozen = rows.freeze();
         services.offLoopCounter.increment();
         services.offLoopRequestCount++;
@@ -99,9 +120,7 @@ final class LeaderLog {
                         },
                         _ -> {
                             services.offLoopRequestCount--;
-                            if (!closed) {
-                                onFinished.run();
-                            }
+                            onFinished.run();
                         });
     }
 
@@ -111,6 +130,21 @@ final class LeaderLog {
         } catch (StorageException e) {
             services.store.haltOnFailure(e);
             throw e;
+        }
+    }
+
+    void onWritten() {
+        rows.onWritten(state.writtenIndex());
+        while (!largeProposals.isEmpty() && largeProposals.element().index() <= state.writtenIndex()) {
+            evictWrittenRows(largeProposals.remove());
+        }
+    }
+
+    private void evictWrittenRows(LargeProposal proposal) {
+        if (closed || rows.moveSomeWrittenRowsToCache()) {
+            services.writeSets.release(proposal.heapBytes());
+        } else {
+            services.loop.execute(() -> evictWrittenRows(proposal));
         }
     }
 
@@ -133,5 +167,7 @@ final class LeaderLog {
 
     void close() {
         closed = true;
+        largeProposals.forEach(proposal -> services.writeSets.release(proposal.heapBytes()));
+        largeProposals.clear();
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.LogEntry;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.shard.execution.RowReader;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.leader.RecentWrites.Version;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class LeaderRows implements RowReader {
     private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
     private static final int MOVED_ROWS_PER_CHANGE = 4;
+    private static final int MOVED_ROWS_PER_TASK = 512;
 
+    private final int shardId;
     private final StateStore store;
     private final ReadBudget budget;
     private final LongSupplier maxCacheBytes;
@@ -70,6 +73,7 @@ final class LeaderRows implements RowReader {
     }
 
     LeaderRows(LeaderServices services, AppliedState state) {
+        this.shardId = state.shardId();
         this.store = services.store.data();
         this.budget = services.readBudget;
         this.maxCacheBytes = services::getCacheBytesPerLeader;
@@ -79,7 +83,7 @@ final class LeaderRows implements RowReader {
             while (change.nextIncludingIndexEntries()) {
                 recentWrites.put(
                         new ByteKey(StorageKeys.forChange(state.shardId(), change)),
-                        new Version(entry.index(), change.copyAfter(), change.hasBefore()));
+                        Version.ofChange(entry.index(), change));
             }
         }
     }
@@ -147,6 +151,15 @@ final class LeaderRows implements RowReader {
         proposedSinceTick = true;
     }
 
+    /** Frees the wide rows of the last proposal, which its {@code payload} holds too. */
+    void shareWideRows(long index, byte[] payload) {
+        for (RowChangeCursor change = new RowChangeCursor(payload); change.next(); ) {
+            if (change.afterLength() >= LargeArrays.MIN_BYTES) {
+                recentWrites.put(new ByteKey(StorageKeys.forChange(shardId, change)), Version.ofChange(index, change));
+            }
+        }
+    }
+
     void onCatalogChanged() {
         keyFilters.clear();
     }
@@ -163,15 +176,20 @@ final class LeaderRows implements RowReader {
         proposedSinceTick = false;
     }
 
-    private void moveWrittenRowsToCache(int maxRowCount) {
-        recentWrites.removeThrough(
+    /** Does a bounded part of what {@link #onTick} would do later, and returns whether nothing remains. */
+    boolean moveSomeWrittenRowsToCache() {
+        return moveWrittenRowsToCache(MOVED_ROWS_PER_TASK);
+    }
+
+    private boolean moveWrittenRowsToCache(int maxRowCount) {
+        return recentWrites.removeThrough(
                 writtenIndex,
                 maxRowCount,
                 (key, version) -> addToCache(key, version.isUpdate() ? version.value() : null));
     }
 
     private void addToCache(ByteKey key, byte @Nullable [] value) {
-        if (value == null) {
+        if (value == null || value.length > maxCacheBytes.getAsLong()) {
             return;
         }
         cache.put(key, value);

@@ -6,6 +6,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.ShardStore;
 import io.micrometer.core.instrument.Counter;
@@ -22,6 +23,10 @@ public final class LeaderServices {
     final Endpoint endpoint;
     final ClusterView cluster;
     final ShardStore store;
+
+    /** The node's memory for large write sets, from their execution until the store has them. */
+    final MemoryPool writeSets;
+
     final ReadBudget readBudget;
     final PlanCache plans;
     final ReferenceChecker references;
@@ -43,12 +48,14 @@ public final class LeaderServices {
             ClusterView cluster,
             ShardStore store,
             ReplicationHost replication,
+            MemoryPool writeSets,
             long memoryBytes) {
         this.loop = endpoint.loop();
         this.secretRandom = runtime.secretRandom();
         this.endpoint = endpoint;
         this.cluster = cluster;
         this.store = store;
+        this.writeSets = writeSets;
         this.replication = replication;
         this.memoryBytes = memoryBytes;
         this.plans = new PlanCache(Math.clamp(memoryBytes / 8, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
@@ -70,10 +77,16 @@ public final class LeaderServices {
         return Math.max(WriteSet.MAX_BYTES, memoryBytes / 4);
     }
 
+    /** Returns the limit for one write set with its results. Alone, it may exceed the pool. */
+    long getMaxWriteSetHeapBytes() {
+        return writeSets.getCapacityBytes() * 9 / 4;
+    }
+
     /** Large requests get half of the admission limit, so that a bulk load cannot exclude transactions. */
     boolean hasCapacity(ActiveRequest request) {
         return activeRequestBytes < memoryBytes / (request.isLarge() ? 8 : 4)
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
-                && (!request.takesLocks() || replication.hasWriteCapacity());
+                && (!request.takesLocks() || replication.hasWriteCapacity())
+                && !(request.isLarge() && writeSets.getReservedBytes() > getMaxWriteSetHeapBytes());
     }
 }

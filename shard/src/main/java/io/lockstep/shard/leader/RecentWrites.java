@@ -2,6 +2,7 @@ package io.lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.shard.state.OverlayScan;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.StateReader;
@@ -15,8 +16,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest version of each key whose log entry, committed or not, the store lacks or has only recently received. */
 final class RecentWrites {
-    /** @param isUpdate whether the key existed before, which predicts that it is read again */
-    record Version(long index, byte @Nullable [] value, boolean isUpdate) {}
+    /**
+     * A value, which is a range of {@code array}, or a deletion if that is null.
+     *
+     * @param isUpdate whether the key existed before, which predicts that it is read again
+     */
+    record Version(long index, byte @Nullable [] array, int offset, int length, boolean isUpdate) {
+        Version(long index, byte @Nullable [] value, boolean isUpdate) {
+            this(index, value, 0, value == null ? 0 : value.length, isUpdate);
+        }
+
+        /** Refers to the entry instead of copying from it. */
+        static Version ofChange(long index, RowChangeCursor change) {
+            return new Version(
+                    index,
+                    change.hasAfter() ? change.bytes() : null,
+                    change.afterOffset(),
+                    change.afterLength(),
+                    change.hasBefore());
+        }
+
+        byte @Nullable [] value() {
+            return array == null || array.length == length ? array : Arrays.copyOfRange(array, offset, offset + length);
+        }
+    }
 
     /** In log order. */
     private final Object2ObjectLinkedOpenHashMap<ByteKey, Version> versions;
@@ -50,8 +73,8 @@ final class RecentWrites {
         }
     }
 
-    /** Removes up to {@code maxCount} of the versions up to {@code index}, oldest first. */
-    void removeThrough(long index, int maxCount, BiConsumer<ByteKey, Version> onRemoved) {
+    /** Removes up to {@code maxCount} of the versions up to {@code index}, oldest first. Returns whether none remains. */
+    boolean removeThrough(long index, int maxCount, BiConsumer<ByteKey, Version> onRemoved) {
         for (int count = 0; count < maxCount && oldestIndex <= index && !versions.isEmpty(); count++) {
             ByteKey key = versions.firstKey();
             oldestIndex = requireNonNull(versions.get(key)).index();
@@ -62,6 +85,7 @@ final class RecentWrites {
                 }
             }
         }
+        return oldestIndex > index || versions.isEmpty();
     }
 
     /** Stops maintaining the key order until the next scan. */

@@ -201,7 +201,7 @@ public final class ShardLeader {
     }
 
     public void onWritten() {
-        log.rows().onWritten(state.writtenIndex());
+        log.onWritten();
     }
 
     public void onTick() {

@@ -121,12 +121,31 @@ final class TransactionStep {
                 context.services.loop.random().nextLong(),
                 context.services.secretRandom);
         if (areValid(plans)) {
+            execution.setMemoryAllowance(Math.min(
+                    context.services.getMaxWriteSetHeapBytes(),
+                    transaction.writeSet.estimateHeapBytes() + LargeExecution.computeUnreservedBytes(request)));
             context.log.read(
                     request.isLarge() || transaction.writeSet.hasOpenStatement(),
                     execution::run,
-                    () -> checkReferences(execution));
+                    () -> onFirstRunEnded(execution));
         } else {
             finish(execution, ShardResult.STALE_PLAN);
+        }
+    }
+
+    private void onFirstRunEnded(Execution execution) {
+        if (LargeExecution.isRequired(execution, transaction.writeSet)) {
+            new LargeExecution(
+                            context.services,
+                            context.log,
+                            transaction.writeSet,
+                            execution,
+                            operation.mode() == Mode.COMMIT,
+                            this::isAborted,
+                            () -> checkReferences(execution))
+                    .start();
+        } else {
+            checkReferences(execution);
         }
     }
 

@@ -1,28 +1,27 @@
 package io.lockstep.testing.limits;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.Callable;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.sql.SQLException;
-import com.google.common.base.Stopwatch;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-
-import java.sql.Statement;
-
-import java.sql.Connection;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Large values and transactions in every position of a view. */
 class LargeValueIT {
@@ -43,10 +42,11 @@ class LargeValueIT {
 
     @BeforeEach
     void createTables() throws Exception {
-        cluster.nodes().execute(
-                "DROP TABLE IF EXISTS documents, links CASCADE",
-                "CREATE TABLE documents (k int, id int, body text, PRIMARY KEY (k, id))",
-                "CREATE TABLE links (id int PRIMARY KEY, k int)");
+        cluster.nodes()
+                .execute(
+                        "DROP TABLE IF EXISTS documents, links CASCADE",
+                        "CREATE TABLE documents (k int, id int, body text, PRIMARY KEY (k, id))",
+                        "CREATE TABLE links (id int PRIMARY KEY, k int)");
     }
 
     @Test
@@ -78,47 +78,99 @@ class LargeValueIT {
         cluster.nodes().execute("DROP MATERIALIZED VIEW " + String.join(", ", sortingViews.keySet()));
         views.keySet().removeAll(sortingViews.keySet());
         insertConcurrently(2000, SmallCluster.chooseSize(1, 4), MAX_VALUE_BYTES);
-        executeWithRetry(0, "UPDATE documents SET body = repeat('y', " + MAX_VALUE_BYTES + ") WHERE k = 2000 AND id = 2000");
-        cluster.runLifecycle(() -> assertViewsEqualQueries(views), views.keySet().toArray(String[]::new));
+        executeWithRetry(
+                0, "UPDATE documents SET body = repeat('y', " + MAX_VALUE_BYTES + ") WHERE k = 2000 AND id = 2000");
+        cluster.runLifecycle(
+                () -> assertViewsEqualQueries(views), views.keySet().toArray(String[]::new));
     }
 
     @Test
     void concurrentTransactionsOfTheLargestSizeReachTheView() throws Exception {
         int transactionCount = SmallCluster.chooseSize(2, 12);
-        cluster.nodes().execute("CREATE MATERIALIZED VIEW sizes AS SELECT k, sum(length(body)) AS total FROM documents GROUP BY k");
+        cluster.nodes()
+                .execute(
+                        "CREATE MATERIALIZED VIEW sizes AS SELECT k, sum(length(body)) AS total FROM documents GROUP BY k");
 
-        runConcurrently(transactionCount, k -> "INSERT INTO documents SELECT " + k + ", i, repeat('x', 1 << 20) FROM generate_series(1, 63) i");
+        runConcurrently(
+                transactionCount,
+                k -> "INSERT INTO documents SELECT " + k + ", i, repeat('x', 1 << 20) FROM generate_series(1, 63) i");
 
-        cluster.runLifecycle(() -> assertThat(cluster.query(0, "SELECT count(*), min(total), max(total) FROM sizes"))
-                .isEqualTo("%d,%d,%d", transactionCount, 63 << 20, 63 << 20), "sizes");
+        cluster.runLifecycle(
+                () -> assertThat(cluster.query(0, "SELECT count(*), min(total), max(total) FROM sizes"))
+                        .isEqualTo("%d,%d,%d", transactionCount, 63 << 20, 63 << 20),
+                "sizes");
     }
 
     @Test
     void valueThatIsTooLargeToSortFailsOnlyItsViewsUntilItIsDeleted() throws Exception {
-        cluster.nodes().execute(
-                "INSERT INTO documents VALUES (1, 1, 'a')",
-                "CREATE MATERIALIZED VIEW extremum AS SELECT k, max(body) AS body FROM documents GROUP BY k",
-                "CREATE MATERIALIZED VIEW index_key AS SELECT body, k FROM documents",
-                "INSERT INTO documents VALUES (1, 2, repeat('x', " + MAX_VALUE_BYTES + "))");
+        cluster.nodes()
+                .execute(
+                        "INSERT INTO documents VALUES (1, 1, 'a')",
+                        "CREATE MATERIALIZED VIEW extremum AS SELECT k, max(body) AS body FROM documents GROUP BY k",
+                        "CREATE MATERIALIZED VIEW index_key AS SELECT body, k FROM documents",
+                        "INSERT INTO documents VALUES (1, 2, repeat('x', " + MAX_VALUE_BYTES + "))");
 
         SmallCluster.ContentCheck refusals = () -> {
-            assertThat(queryOrGetSqlState("SELECT length(body) FROM extremum WHERE k = 1")).isEqualTo("53200");
-            assertThat(queryOrGetSqlState("SELECT k FROM index_key WHERE body = 'a'")).isEqualTo("54000");
+            assertThat(queryOrGetSqlState("SELECT length(body) FROM extremum WHERE k = 1"))
+                    .isEqualTo("53200");
+            assertThat(queryOrGetSqlState("SELECT k FROM index_key WHERE body = 'a'"))
+                    .isEqualTo("54000");
         };
         refusals.run();
-        assertThatThrownBy(() -> cluster.nodes().execute("REFRESH MATERIALIZED VIEW extremum")).hasMessageContaining("an argument of min or max");
-        assertThat(cluster.query(0, "SELECT failure FROM lockstep.view_builds WHERE view_name = 'extremum' AND state = 'active'")).contains("exceeds the limit");
+        assertThatThrownBy(() -> cluster.nodes().execute("REFRESH MATERIALIZED VIEW extremum"))
+                .hasMessageContaining("an argument of min or max");
+        assertThat(cluster.query(
+                        0,
+                        "SELECT failure FROM lockstep.view_builds WHERE view_name = 'extremum' AND state = 'active'"))
+                .contains("exceeds the limit");
         cluster.killAndRestartNodes();
         refusals.run();
 
         cluster.nodes().execute("DELETE FROM documents WHERE k = 1 AND id = 2");
         assertThat(cluster.query(0, "SELECT k FROM index_key WHERE body = 'a'")).isEqualTo("1");
         Stopwatch stopwatch = Stopwatch.createStarted();
-        while (queryOrGetSqlState("SELECT body FROM extremum WHERE k = 1").equals("53200") && stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) < 0) {
+        while (queryOrGetSqlState("SELECT body FROM extremum WHERE k = 1").equals("53200")
+                && stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) < 0) {
             Thread.sleep(100);
         }
         assertThat(cluster.query(0, "SELECT body FROM extremum WHERE k = 1")).isEqualTo("a");
         cluster.finishPhase("a refused value");
+    }
+
+    @Test
+    void shardKeyJoinKeyAndGroupHoldMillionsOfRows() throws Exception {
+        int batchRowCount = SmallCluster.chooseSize(50_000, 250_000);
+        int rowCount = SmallCluster.chooseSize(batchRowCount, 10_000_000);
+        cluster.nodes()
+                .execute(
+                        "INSERT INTO links VALUES (1, 1)",
+                        "CREATE MATERIALIZED VIEW large_key AS SELECT d.k, count(*), sum(l.k), max(d.id) FROM documents d JOIN links l ON l.id = d.k GROUP BY d.k");
+        for (int id = 0; id < rowCount; id += batchRowCount) {
+            executeWithRetry(
+                    0,
+                    "INSERT INTO documents SELECT 1, i FROM generate_series(%d, %d) i"
+                            .formatted(id + 1, id + batchRowCount));
+        }
+        executeWithRetry(0, "UPDATE links SET k = 2 WHERE id = 1");
+
+        cluster.runLifecycle(
+                () -> assertThat(cluster.query(0, "SELECT * FROM large_key WHERE k = 1"))
+                        .isEqualTo("1,%d,%d,%d", rowCount, 2 * rowCount, rowCount),
+                "large_key");
+    }
+
+    @Test
+    void viewRecoversOnceAnExplodingJoinIsCorrected() throws Exception {
+        cluster.nodes()
+                .execute(
+                        "INSERT INTO documents SELECT 1, i, i::text FROM generate_series(1, 100000) i",
+                        "CREATE MATERIALIZED VIEW pairs AS SELECT a.k, count(*), sum(a.id - b.id) FROM documents a JOIN documents b USING (body) GROUP BY a.k",
+                        "UPDATE documents SET body = 'equal' WHERE k = 1",
+                        "UPDATE documents SET body = (id / 100000 + id)::text WHERE k = 1",
+                        "INSERT INTO documents VALUES (1, 0, '1')");
+
+        assertThat(cluster.query(0, "SELECT * FROM pairs WHERE k = 1")).isEqualTo("1,100003,0");
+        cluster.finishPhase("a join of 10 billion rows");
     }
 
     private static String queryOrGetSqlState(String sql) {
@@ -132,16 +184,22 @@ class LargeValueIT {
     /** Derives the expected contents from the table's short columns, so that no query sorts or joins the values. */
     private static void assertViewsEqualQueries(Map<String, String> views) throws SQLException {
         String summary = "SELECT count(*), sum(id), min(right(body, 4)), max(right(body, 4)) FROM ";
-        String shortened = "(SELECT k, id, left(body, 1) || lpad(length(body)::text, 8) || right(body, 4) AS body FROM documents)";
+        String shortened =
+                "(SELECT k, id, left(body, 1) || lpad(length(body)::text, 8) || right(body, 4) AS body FROM documents)";
         for (Map.Entry<String, String> view : views.entrySet()) {
-            assertThat(cluster.query(0, summary + view.getKey())).as(view.getKey())
-                    .isEqualTo(cluster.query(1, "WITH documents AS " + shortened + summary + "(" + view.getValue() + ") q"));
+            assertThat(cluster.query(0, summary + view.getKey()))
+                    .as(view.getKey())
+                    .isEqualTo(cluster.query(
+                            1, "WITH documents AS " + shortened + summary + "(" + view.getValue() + ") q"));
         }
     }
 
     private static void insertConcurrently(int firstId, int rowCount, int valueBytes) throws Exception {
-        runConcurrently(rowCount, index -> "INSERT INTO documents VALUES (%1$d, %1$d, repeat('x', %2$d) || '%1$04d'); INSERT INTO links VALUES (%1$d, %1$d)"
-                .formatted(firstId + index, valueBytes));
+        runConcurrently(
+                rowCount,
+                index ->
+                        "INSERT INTO documents VALUES (%1$d, %1$d, repeat('x', %2$d) || '%1$04d'); INSERT INTO links VALUES (%1$d, %1$d)"
+                                .formatted(firstId + index, valueBytes));
     }
 
     private static void runConcurrently(int statementCount, IntFunction<String> statements) throws Exception {
@@ -159,13 +217,15 @@ class LargeValueIT {
     private static boolean executeWithRetry(int nodeId, String sql) throws SQLException, InterruptedException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (true) {
-            try (Connection connection = cluster.nodes().connect(nodeId); Statement statement = connection.createStatement()) {
+            try (Connection connection = cluster.nodes().connect(nodeId);
+                    Statement statement = connection.createStatement()) {
                 return statement.execute(sql);
             } catch (SQLException e) {
-                if (!List.of("53000", "53200", "40001").contains(e.getSQLState()) || stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) > 0) {
+                if (!List.of("53000", "53200", "40001").contains(e.getSQLState())
+                        || stopwatch.elapsed().compareTo(RECOVERY_TIMEOUT) > 0) {
                     throw e;
                 }
-                System.out.println("RETRY " + e);
+
                 Thread.sleep(200);
             }
         }

@@ -94,15 +94,15 @@ final class SmallCluster implements AutoCloseable {
     }
 
     void killAndRestartNodes() throws IOException, SQLException {
-probe.stop();
+        probe.stop();
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             nodes.killNode(nodeId);
         }
         nodes.startStoppedNodes();
         probe.start();
-}
+    }
 
-/** Asserts that no node has exited and no page read has failed, and prints the page's latency since the last call. */
+    /** Asserts that no node has exited and no page read has failed, and prints the page's latency since the last call. */
     void finishPhase(String name) throws Exception {
         assertThat(nodes.getStatus())
                 .as("nodes after %s, with logs in %s", name, nodes.directory())
