@@ -84,19 +84,31 @@ public final class SchemaChanges {
 
     /** Publishes the remaining changes. If that makes them provisional, the commit has yet to confirm them. */
     CompletableFuture<Void> publishForCommit() {
+        boolean hasRowChanges = session.transaction().hasLocked();
         if (!hasUnpublishedChanges()) {
             return Futures.DONE;
         }
-        boolean hasRowChanges = session.transaction().hasLocked();
-        // A change that fails its own checks is reverted by the controller, provided that it is compensable.
-        boolean isLastStep = !hasRowChanges
-                && publishedCount == 0
-                && !provisionalChanges.isActive()
-                && (listValidations().isEmpty() || isCompensable());
-        return isLastStep
-                ? publish(() -> SchemaPublisher.publish(
-                        session, createBatch(List.of()), findPredictionBase(), listValidations()))
-                : publishRevertibly();
+        if (hasRowChanges || publishedCount > 0 || provisionalChanges.isActive()) {
+            return publishRevertibly();
+        }
+        if (listValidations().isEmpty()) {
+            return publishWith(List.of());
+        }
+        // The controller compensates for a change that fails its own checks.
+        return isCompensable()
+                ? publishWith(List.of(tableLocks.createCompensationLock(getBaseCatalog(), getLocalCatalog(), false)))
+                : publishProvisionally();
+    }
+
+    /** From then on, only DDL that the shards already know of can invalidate the transaction's plans. */
+    CompletableFuture<Void> pinUsedTables() {
+        Catalog catalog = session.lane().cluster().metadata().catalog();
+        return SchemaPublisher.publish(
+                        session,
+                        tableLocks.createPlanLock(session.transaction().getUsedTableIds(), catalog),
+                        null,
+                        List.of())
+                .thenCompose(_ -> session.transaction().adoptSchema(catalog, catalog));
     }
 
     /**
@@ -111,18 +123,16 @@ public final class SchemaChanges {
     CompletableFuture<Void> publishProvisionally() {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
+        CatalogChange change = createBatch(List.of());
         boolean readsOwnWrites = changesUsedTable();
         Supplier<CompletableFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
         return rowCheck.get()
-                .thenCompose(_ ->
-                        publish(() -> provisionalChanges.publish(createBatch(List.of()), findPredictionBase(), () -> {
-                            if (!before.users().equals(after.users())) {
-                                compensations.push(_ -> createUserUndo(before, after));
-                            }
-                            return session.transaction()
-                                    .adoptSchema(before, after)
-                                    .thenCompose(_ -> rowCheck.get());
-                        })));
+                .thenCompose(_ -> publish(() -> provisionalChanges.publish(change, findPredictionBase(), () -> {
+                    if (!before.users().equals(after.users())) {
+                        compensations.push(_ -> createUserUndo(before, after));
+                    }
+                    return session.transaction().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
+                })));
     }
 
     private CompletableFuture<Void> publishRevertibly() {
@@ -135,26 +145,37 @@ public final class SchemaChanges {
         }
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
-        CatalogChange change = createBatch(tableLocks.createLockChanges(before, after));
-        return publish(() -> SchemaPublisher.publish(session, change, before, listValidations()))
+        return publishWith(List.of(tableLocks.createCompensationLock(before, after, true)))
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
+    }
+
+    private CompletableFuture<Void> publishWith(List<CatalogChange> lockChanges) {
+        return publish(() ->
+                SchemaPublisher.publish(session, createBatch(lockChanges), findPredictionBase(), listValidations()));
     }
 
     /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */
     private CompletableFuture<Void> publish(Supplier<CompletableFuture<Void>> attempt) {
-        long timeoutNanos =
-                session.transaction().isInBlock() ? session.settings().waitTimeoutNanos() : 0;
-        return retryOnConflict(attempt, session.lane().loop().nowNanos() + timeoutNanos)
+        return Futures.call(attempt)
+                .exceptionallyCompose(failure -> session.transaction().isInBlock()
+                        ? retryAfterConflict(
+                                failure,
+                                attempt,
+                                session.lane().loop().nowNanos()
+                                        + session.settings().waitTimeoutNanos())
+                        : CompletableFuture.failedFuture(failure))
                 .thenRun(() -> publishedCount = steps.size());
     }
 
-    private CompletableFuture<Void> retryOnConflict(Supplier<CompletableFuture<Void>> attempt, long deadlineNanos) {
-        return Futures.call(attempt)
-                .exceptionallyCompose(failure -> Futures.isError(failure, TableLock.CONFLICT)
-                                && session.lane().loop().nowNanos() - deadlineNanos < 0
-                        ? session.sleep(CONFLICT_RETRY_DELAY_NANOS)
-                                .thenCompose(_ -> retryOnConflict(attempt, deadlineNanos))
-                        : CompletableFuture.failedFuture(failure));
+    private CompletableFuture<Void> retryAfterConflict(
+            Throwable failure, Supplier<CompletableFuture<Void>> attempt, long deadlineNanos) {
+        if (!Futures.isError(failure, TableLock.CONFLICT)
+                || session.lane().loop().nowNanos() - deadlineNanos >= 0) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return session.sleep(CONFLICT_RETRY_DELAY_NANOS)
+                .thenCompose(_ -> attempt.get())
+                .exceptionallyCompose(next -> retryAfterConflict(next, attempt, deadlineNanos));
     }
 
     /** Returns whether further DDL could undo the unpublished changes. None can remove the new columns of a view. */
@@ -260,6 +281,6 @@ public final class SchemaChanges {
                 .map(user -> after.findUser(user.name()) == null
                         ? new CatalogChange.CreateUser(user.name(), user.scramVerifier(), user.privilege())
                         : new CatalogChange.AlterUser(user.name(), user.scramVerifier(), user.privilege()));
-        return new CatalogChange.Batch(Stream.concat(removals, restorations).toList());
+        return new CatalogChange.Undo(Stream.concat(removals, restorations).toList());
     }
 }

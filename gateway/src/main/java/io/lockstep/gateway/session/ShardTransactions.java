@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -75,6 +76,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
     private long totalBytes;
 
     private boolean isPrepared;
+    private boolean locksInKeyOrder;
     private @Nullable LockWaitReporter waitReporter;
     /** The error of a write, which stands until a rollback to a savepoint. */
     private @Nullable SqlError failure;
@@ -105,7 +107,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
 
     @Override
     public boolean isAbortable() {
-        return streamRowLocks().findAny().isPresent();
+        return !locksInKeyOrder && streamRowLocks().findAny().isPresent();
     }
 
     @Override
@@ -201,7 +203,11 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                 .thenRun(() -> isPrepared = true);
     }
 
-    CompletableFuture<Void> commit() {
+    /**
+     * Commits each key. Several keys are prepared first, except outside a block while no lock is held: then each takes only one
+     * request, and the failure of its statements does not stop the others.
+     */
+    CompletableFuture<Void> commit(boolean isInBlock) {
         if (participants.isEmpty()) {
             return Futures.DONE;
         }
@@ -212,11 +218,20 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
             readiness = Futures.DONE;
         } else if (all.size() == 1) {
             readiness = first.hasWrites ? awaitAdmission(first.transaction.shardId()) : Futures.DONE;
+        } else if (first.isLocked) {
+            readiness = prepareCommit();
         } else {
-            // Without a lock so far, each key takes one request, and so cannot be lost or become part of a deadlock.
-            readiness = first.isLocked ? prepareCommit() : awaitAdmission(SessionToken.NO_SHARD);
+            readiness = isInBlock
+                    ? lockInKeyOrder().thenCompose(_ -> prepareCommit())
+                    : awaitAdmission(SessionToken.NO_SHARD);
         }
         return readiness.thenCompose(_ -> sendAll(all, true));
+    }
+
+    /** Runs the statements of a transaction that knows all its keys. Such transactions cannot deadlock among themselves. */
+    private CompletableFuture<Void> lockInKeyOrder() {
+        locksInKeyOrder = true;
+        return sendAll(List.copyOf(new TreeMap<>(participants).values()), false);
     }
 
     private CompletableFuture<Void> awaitAdmission(int shardId) {
@@ -275,7 +290,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
             replies = send(targets.getFirst(), commits);
         } else if (commits && targets.stream().anyMatch(participant -> participant.isMoveSource)) {
             replies = commitMoveSourcesLast(targets);
-        } else if (!commits && locksInOrder(targets)) {
+        } else if (!commits && (locksInKeyOrder || locksInStatementOrder(targets))) {
             replies = Futures.forEach(targets, participant -> send(participant, false));
         } else {
             replies = sendConcurrently(targets, commits);
@@ -292,7 +307,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                 .thenRun(() -> finishRequests(targets, commits));
     }
 
-    private static boolean locksInOrder(List<Participant> targets) {
+    private static boolean locksInStatementOrder(List<Participant> targets) {
         return targets.size() <= MAX_ORDERED_KEY_COUNT
                 && targets.stream().anyMatch(participant -> !participant.isLocked);
     }

@@ -12,6 +12,7 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -69,26 +70,38 @@ public final class TableLocks {
         });
     }
 
-    /** Returns the changes that lock the tables which are new, or have new columns, in {@code after}. */
-    List<CatalogChange> createLockChanges(Catalog before, Catalog after) {
-        List<Integer> tableIds = after.tables().stream()
+    /** Returns the lock that keeps other sessions from whatever a compensation of the change would discard or fail on. */
+    CatalogChange createCompensationLock(Catalog before, Catalog after, boolean blocksWrites) {
+        List<Integer> tableIds = after.listChangedTables(before).stream()
                 .filter(table -> before.findTable(table.id()) == null
                         || before.getTable(table.id()).columns().size()
                                 < table.columns().size())
                 .map(Table::id)
                 .toList();
-        if (tableIds.isEmpty()) {
-            return List.of();
-        }
+        return createLockChange(blocksWrites ? tableIds : List.of(), List.copyOf(after.listChangedIds(before)));
+    }
+
+    /** Returns the lock that keeps other sessions from invalidating the plans on {@code tableIds}. */
+    CatalogChange createPlanLock(IntSet tableIds, Catalog catalog) {
+        List<Integer> pinnedIds = tableIds.intStream()
+                .mapToObj(id -> TableReplacements.listRelatedTables(catalog, id))
+                .flatMap(List::stream)
+                .map(Table::id)
+                .distinct()
+                .toList();
+        return createLockChange(List.of(), pinnedIds);
+    }
+
+    private CatalogChange createLockChange(List<Integer> tableIds, List<Integer> pinnedIds) {
         needsRelease = true;
-        return List.of(new CatalogChange.LockTables(createLock(tableIds)));
+        return new CatalogChange.LockTables(createLock(tableIds, pinnedIds));
     }
 
     Stream<LockId> streamHeldLocks() {
         return Stream.ofNullable(ownerId).map(LockId.Tables::new);
     }
 
-    TableLock createLock(List<Integer> tableIds) {
+    TableLock createLock(List<Integer> tableIds, List<Integer> pinnedIds) {
         Lane lane = session.lane();
         if (ownerId == null) {
             ownerId = new UUID(
@@ -97,7 +110,7 @@ public final class TableLocks {
         int nodeId = lane.runtime().nodeId();
         long incarnation =
                 requireNonNull(lane.cluster().metadata().nodes().get(nodeId)).incarnation();
-        return new TableLock(ownerId, nodeId, incarnation, tableIds, null);
+        return new TableLock(ownerId, nodeId, incarnation, tableIds, null, pinnedIds);
     }
 
     /** Never fails. */

@@ -35,7 +35,8 @@ final class TableReplacements {
         return replacements;
     }
 
-    private static List<Table> listRelatedTables(Catalog catalog, int tableId) {
+    /** Returns no tables if {@code tableId} has been dropped. */
+    static List<Table> listRelatedTables(Catalog catalog, int tableId) {
         return catalog.findTable(tableId) == null ? List.of() : ShardPlan.listRelatedTables(catalog, tableId);
     }
 

@@ -311,9 +311,10 @@ public final class Transaction {
         // after it.
         if (!provisionalChanges.isActive() && !(mayContinue() && CatalogUndo.discardsData(before, after))) {
             boolean hasRowChanges = writes != null;
-            return commitRowsAndSchema().thenRun(() -> {
+            return commitRowsAndSchema().thenCompose(_ -> {
                 hasCommittedSchema = true;
                 hasCommittedEarly |= hasRowChanges;
+                return tableLocks.releaseAll();
             });
         }
         checkEarlyCommitAllowed();
@@ -359,7 +360,8 @@ public final class Transaction {
 
     /** Neither part can be undone, so everything that could fail the second one, except an outage, is checked before the first. */
     private CompletableFuture<Void> commitInTwoParts(ShardTransactions rows, boolean confirmsFirst) {
-        return rows.prepareCommit()
+        CompletableFuture<Void> pinning = confirmsFirst ? getSchemaChanges().pinUsedTables() : Futures.DONE;
+        return pinning.thenCompose(_ -> rows.prepareCommit())
                 .thenCompose(_ -> session.cancellation()
                         .runUninterruptibly(() -> confirmsFirst
                                 ? confirmProvisionalChanges()
@@ -381,7 +383,7 @@ public final class Transaction {
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().writes();
         long startNanos = meter.start(session.lane().loop());
-        return Futures.call(committed::commit).thenCompose(_ -> {
+        return Futures.call(() -> committed.commit(isInBlock)).thenCompose(_ -> {
             writes = null;
             meter.finish(session.lane().loop(), startNanos);
             return session.settings().isPerKey() ? session.token().awaitVisibility() : Futures.DONE;

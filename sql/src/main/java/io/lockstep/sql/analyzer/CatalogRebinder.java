@@ -70,7 +70,8 @@ public final class CatalogRebinder {
                         lock.nodeId(),
                         lock.incarnation(),
                         lock.tableIds(),
-                        new UndoRecord(undo.changedIds(), rebindSubset(stored, undo.originals(), viewValidator)));
+                        new UndoRecord(undo.changedIds(), rebindSubset(stored, undo.originals(), viewValidator)),
+                        lock.pinnedIds());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {

@@ -46,6 +46,7 @@ public sealed interface CatalogChange {
 
     record DropUser(String name) implements CatalogChange {}
 
+    /** Also identifies the owner of a {@link Batch} that it is part of, whose own locks then do not conflict with the batch. */
     record LockTables(TableLock lock) implements CatalogChange {}
 
     record UnlockTables(UUID ownerId) implements CatalogChange {}
@@ -65,6 +66,9 @@ public sealed interface CatalogChange {
 
     /** Undoes the provisional changes of {@code ownerId}, if there are any. */
     record RevertProvisional(UUID ownerId) implements CatalogChange {}
+
+    /** Takes back an earlier change. No {@link TableLock#pinnedIds} hold it up, because a rollback must not fail. */
+    record Undo(List<CatalogChange> changes) implements CatalogChange {}
 
     /** Adds the missing users of a backup, and its relations under their saved ids. A table that exists keeps its rows. */
     record Restore(Catalog saved) implements CatalogChange {}

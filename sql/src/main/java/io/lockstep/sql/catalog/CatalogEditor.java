@@ -77,6 +77,7 @@ final class CatalogEditor {
                 }
             }
             case CatalogChange.RevertProvisional(UUID ownerId) -> revertProvisional(ownerId);
+            case CatalogChange.Undo(List<CatalogChange> changes) -> changes.forEach(this::apply);
             case CatalogChange.Restore(Catalog saved) -> restore(saved);
             case CatalogChange.Batch(List<CatalogChange> changes) -> changes.forEach(this::apply);
         }

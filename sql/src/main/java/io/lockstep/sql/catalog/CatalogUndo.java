@@ -57,7 +57,7 @@ public final class CatalogUndo {
                 }
             }
         }
-        return new CatalogChange.Batch(changes);
+        return new CatalogChange.Undo(changes);
     }
 
     /** Returns the change that removes from {@code current} only the constraints that {@code after} added. */
@@ -70,7 +70,7 @@ public final class CatalogUndo {
                 changes.add(new CatalogChange.AlterTable(removeAddedConstraints(original, changed, table), List.of()));
             }
         }
-        return new CatalogChange.Batch(changes);
+        return new CatalogChange.Undo(changes);
     }
 
     private static Table removeAddedConstraints(Table original, Table changed, Table current) {

@@ -13,18 +13,24 @@ import org.jspecify.annotations.Nullable;
  * Keeps other sessions from writing tables, because the rollback of an open transaction would discard or invalidate their
  * rows. It ends with that transaction, or with the process {@code incarnation} of its node.
  *
- * @param undo what reverts the owner's {@link CatalogChange.Provisional} changes; null if the lock is for new tables or
- *     columns only
+ * @param undo what reverts the owner's {@link CatalogChange.Provisional} changes; null if its gateway undoes the changes
+ * @param pinnedIds the relations whose definitions others may neither change nor build on, although they may write them
  */
 public record TableLock(
         UUID ownerId,
         int nodeId,
         long incarnation,
         List<Integer> tableIds,
-        @Nullable UndoRecord undo) {
-    /** Refuses a schema change that conflicts with the provisional changes of another transaction. */
+        @Nullable UndoRecord undo,
+        List<Integer> pinnedIds) {
+    /** Refuses a schema change that conflicts with the lock of another transaction. */
     public static final SqlError CONFLICT = new SqlError(
             SqlState.LOCK_NOT_AVAILABLE, "an open transaction has dropped, truncated or altered a related relation");
+
+    public TableLock {
+        // Absent from the stored locks of 0.3.0.
+        pinnedIds = Objects.requireNonNullElse(pinnedIds, List.of());
+    }
 
     /** Returns the tables that the owner has provisionally created or truncated, which nobody else may read yet. */
     public List<Integer> listRefilledTableIds(Catalog catalog) {
@@ -50,7 +56,7 @@ public record TableLock(
             }
         }
         UndoRecord extended = Objects.requireNonNullElse(undo, UndoRecord.EMPTY).extend(before, after);
-        return new TableLock(ownerId, nodeId, incarnation, List.copyOf(lockedIds), extended);
+        return new TableLock(ownerId, nodeId, incarnation, List.copyOf(lockedIds), extended, pinnedIds);
     }
 
     /** A deletion in an ancestor would not find the rows that an undo restores, and would leave them without a parent. */

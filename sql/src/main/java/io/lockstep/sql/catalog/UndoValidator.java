@@ -1,12 +1,13 @@
 package io.lockstep.sql.catalog;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import java.util.List;
 
-/** Refuses the schema changes after which an open transaction could no longer revert its provisional changes. */
+/** Refuses the schema changes after which an open transaction could no longer commit whole, or undo its own changes. */
 public final class UndoValidator {
     private UndoValidator() {}
 
@@ -17,11 +18,15 @@ public final class UndoValidator {
         }
         for (TableLock lock : after.tableLocks()) {
             UndoRecord undo = lock.undo();
+            boolean isOwner = isOwnedBy(change, lock);
             if (undo == null) {
+                if (!isOwner
+                        && !(change instanceof CatalogChange.Undo)
+                        && affectsAny(before, after, lock.pinnedIds())) {
+                    throw new SqlException(TableLock.CONFLICT);
+                }
                 continue;
             }
-            boolean isOwner = change instanceof CatalogChange.Provisional provisional
-                    && provisional.lock().ownerId().equals(lock.ownerId());
             if (!isOwner
                     && after.listChangedIds(before).stream()
                             .anyMatch(id -> lock.tableIds().contains(id) || dependsOn(after, id, undo.changedIds()))) {
@@ -39,6 +44,24 @@ public final class UndoValidator {
                         : new SqlException(TableLock.CONFLICT);
             }
         }
+    }
+
+    private static boolean isOwnedBy(CatalogChange change, TableLock lock) {
+        return switch (change) {
+            case CatalogChange.Provisional provisional ->
+                provisional.lock().ownerId().equals(lock.ownerId());
+            case CatalogChange.LockTables(TableLock added) -> added.ownerId().equals(lock.ownerId());
+            case CatalogChange.Batch batch -> batch.changes().stream().anyMatch(part -> isOwnedBy(part, lock));
+            default -> false;
+        };
+    }
+
+    /** Returns whether a change alters or drops one of the relations {@code ids}, or adds a view, index or foreign key on one. */
+    private static boolean affectsAny(Catalog before, Catalog after, List<Integer> ids) {
+        return after.listChangedIds(before).stream().anyMatch(id -> dependsOn(after, id, ids))
+                || ids.stream()
+                        .anyMatch(id -> !Lists.transform(before.listReferencingTables(id), Table::id)
+                                .containsAll(Lists.transform(after.listReferencingTables(id), Table::id)));
     }
 
     /** Returns whether the relation {@code id} is one of {@code ids}, or a view or index that is computed from one. */

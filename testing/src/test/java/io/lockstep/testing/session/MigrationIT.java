@@ -150,6 +150,36 @@ class MigrationIT extends TwoSessionFixture {
     }
 
     @Test
+    void othersCannotAlterOrBuildOnWhatARollbackWouldRestore() throws Exception {
+        first.execute(
+                "CREATE TABLE pinned (id int PRIMARY KEY)",
+                "BEGIN",
+                "ALTER TABLE pinned ADD CHECK (id > 0)",
+                "TABLE pinned");
+        second.execute("SET lockstep.wait_timeout = '200ms'");
+
+        second.assertFails("55P03", "ALTER TABLE pinned ADD note text");
+        second.assertFails("55P03", "CREATE MATERIALIZED VIEW pinned_ids AS SELECT id FROM pinned");
+        second.execute("RESET ALL", "INSERT INTO pinned VALUES (1)");
+
+        first.execute("ROLLBACK");
+        second.execute("INSERT INTO pinned VALUES (-1)", "ALTER TABLE pinned ADD note text");
+    }
+
+    @Test
+    void failedCommitRestoresTheUsers() throws Exception {
+        first.execute(
+                "CREATE TABLE grants (id int PRIMARY KEY)",
+                "BEGIN",
+                "CREATE USER reporter PASSWORD 'secret'",
+                "INSERT INTO grants VALUES (1)");
+        second.execute("ALTER TABLE grants ADD note text");
+
+        first.assertFails("40001", "COMMIT");
+        first.assertFails("42704", "DROP USER reporter");
+    }
+
+    @Test
     void nodeRestartReleasesItsTableLocks() throws Exception {
         first.execute("BEGIN", "CREATE TABLE abandoned (id int PRIMARY KEY)", "TABLE abandoned");
         cluster.killNode(0);

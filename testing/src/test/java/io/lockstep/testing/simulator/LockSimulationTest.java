@@ -258,6 +258,20 @@ class LockSimulationTest {
     }
 
     @Test
+    void pipelinedBlockCommitsNoKeyAfterAFailedStatement() {
+        CompletableFuture<Response> outcome = sendRequest(
+                first,
+                PER_KEY,
+                "BEGIN",
+                createIncrement("products", 1),
+                "INSERT INTO products VALUES (2, 0)",
+                "COMMIT");
+
+        assertThat(awaitResponse(outcome).sqlState()).isEqualTo("23505");
+        assertThat(readTotals("products")).containsExactly("0", "0", "0");
+    }
+
+    @Test
     void errorOfTheEarliestFailedStatementIsReported() {
         execute(first, "BEGIN", createIncrement("products", 1));
         execute(second, PER_KEY, "SET lock_timeout = 100", "BEGIN", createIncrement("products", 2));

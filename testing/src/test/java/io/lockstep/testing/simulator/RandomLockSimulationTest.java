@@ -154,15 +154,18 @@ class RandomLockSimulationTest {
             }
 
             private void commitInOneRequest() {
-                List<String> statements = new ArrayList<>(List.of("SET lockstep.atomicity = 'per_key'"));
+                boolean isBlock = simulation.drawBoolean(0.5);
+                List<String> statements =
+                        new ArrayList<>(List.of("SET lockstep.atomicity = 'per_key'", isBlock ? "BEGIN" : "SELECT 1"));
                 keys.forEach(key -> tables.forEach(table -> statements.add(
                         "UPDATE " + table + " SET total = total + 1 WHERE id = " + key + " RETURNING total")));
+                statements.add("COMMIT");
                 client.execute(
                         Lists.transform(statements, SqlClient.Statement::new), SqlClient.NO_TIMEOUT, response -> {
                             assertThat(response.sqlState()).isNotEqualTo("40P01");
                             for (int index = 0; response.isSuccess() && index < keys.size(); index++) {
-                                long total = readTotal(response, 2 * index + 1);
-                                assertThat(readTotal(response, 2 * index + 2)).isEqualTo(total);
+                                long total = readTotal(response, 2 * index + 2);
+                                assertThat(readTotal(response, 2 * index + 3)).isEqualTo(total);
                                 increments.add(
                                         new Increment(keys.get(index), total, simulation.nowNanos(), Long.MIN_VALUE));
                             }

@@ -34,7 +34,7 @@ class SchemaTransactionSimulationTest {
         "SET lockstep.read_consistency = 'latest'",
         """
         SELECT relname, attname, attnotnull FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-        WHERE relname IN ('items', 'obsolete', 'added', 'item_ids') AND attname <> 'concurrent' ORDER BY 1, 2""",
+        WHERE relname IN ('items', 'obsolete', 'added', 'item_ids') ORDER BY 1, 2""",
         "SELECT conname FROM pg_constraint WHERE contype <> 'p' AND conname NOT LIKE 'children%' ORDER BY 1",
         "SELECT id, amount, x FROM items WHERE k = 1 ORDER BY id",
         "SELECT k FROM versions"
@@ -57,6 +57,7 @@ class SchemaTransactionSimulationTest {
             createBlock("TRUNCATE items", ADD_ITEM, ADD_VERSION),
             createBlock("DROP TABLE obsolete", ADD_VERSION),
             createBlock("DROP TABLE obsolete", ADD_CHECK),
+            createBlock("ALTER TABLE items ADD b int", ADD_CHECK),
             createBlock(ADD_VERSION, "DROP TABLE obsolete"),
             createBlock(ADD_ITEM, ADD_CHECK),
             createBlock(
@@ -77,6 +78,11 @@ class SchemaTransactionSimulationTest {
         NONE(Range.singleton(0)),
         UNRELATED_ALTER(Range.singleton(0), "ALTER TABLE unrelated ALTER k SET DEFAULT 1"),
         UNRELATED_TRUNCATE(Range.atLeast(1), "TRUNCATE unrelated"),
+        RELATED_DDL(
+                Range.atLeast(1),
+                "ALTER TABLE versions ALTER x SET DEFAULT 1",
+                "ALTER TABLE items ALTER id SET DEFAULT 1",
+                "CREATE TABLE IF NOT EXISTS children (k int PRIMARY KEY REFERENCES versions)"),
         VIOLATING_WRITE(Range.atLeast(1), "INSERT INTO items (k, id, amount) VALUES (2, 1, -1) ON CONFLICT DO NOTHING"),
         STATEMENT_TIMEOUT(Range.atLeast(1)),
         WAIT_TIMEOUT(Range.atMost(MIGRATIONS.size()));

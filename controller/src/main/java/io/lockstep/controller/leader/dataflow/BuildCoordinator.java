@@ -307,12 +307,14 @@ public final class BuildCoordinator {
         }
     }
 
-    /** At the cuts before {@code cutNumber}, a view of a refilled table holds only a part of the owner's transaction. */
+    /** At the cuts before {@code cutNumber}, a new index, or one over a refilled table, holds only a part of the owner's transaction. */
     private void hideUnconfirmedCuts(Catalog catalog, UUID ownerId, long cutNumber) {
-        List<Integer> tableIds =
-                requireNonNull(catalog.findProvisionalLock(ownerId)).listRefilledTableIds(catalog);
+        TableLock lock = requireNonNull(catalog.findProvisionalLock(ownerId));
+        List<Integer> tableIds = lock.listRefilledTableIds(catalog);
+        List<Integer> changedIds = requireNonNull(lock.undo()).changedIds();
         for (Dataflow dataflow : metadata.listDataflows(Dataflow.State.ACTIVE)) {
-            if (UndoValidator.scansAny(catalog, dataflow.definition().plan(), tableIds)) {
+            if (changedIds.contains(dataflow.indexId())
+                    || UndoValidator.scansAny(catalog, dataflow.definition().plan(), tableIds)) {
                 metadata.putDataflow(dataflow.activateAt(cutNumber));
             }
         }
