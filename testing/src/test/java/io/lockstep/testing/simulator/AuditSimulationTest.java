@@ -6,14 +6,18 @@ import com.google.common.primitives.Bytes;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamMessage;
+import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.Codec;
 import io.lockstep.simulation.SimulatedNetwork;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
 import io.lockstep.testing.StoredText;
 import io.lockstep.testing.simulator.SqlClient.Response;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -155,6 +159,32 @@ class AuditSimulationTest {
     }
 
     @Test
+    void exchangesWideRowsInSmallPagesAndReleasesItsMemory() {
+        for (int id = 1; id <= 8; id++) {
+            executeSql("INSERT INTO rules VALUES (%d, %d, '')".formatted(id, id));
+            executeSql("INSERT INTO items VALUES (%d, %d, repeat('%d', 700000))".formatted(id, id, id));
+        }
+        executeSql(
+                "CREATE MATERIALIZED VIEW wide AS SELECT i.id, i.label FROM items i JOIN rules r ON r.owner_id + 1 = i.owner_id + 1");
+        IntSummaryStatistics pageSizes = new IntSummaryStatistics();
+        simulation.network().setInterceptor((_, _, message) -> {
+            if (message.toString().contains("ExchangePage")) {
+                pageSizes.accept(Codec.of(Message.class).encode(message).length);
+            }
+            return message;
+        });
+
+        assertThat(executeSql("SELECT lockstep.verify('wide')").getFirst())
+                .contains("\"mismatch_count\": 0", "\"row_count\": 28,");
+
+        assertThat(pageSizes.getSum()).isGreaterThan(700_000);
+        assertThat(pageSizes.getMax()).isLessThan(300_000);
+        simulation.runUntil(
+                () -> cluster.nodeIds().stream().allMatch(nodeId -> getReservedAuditBytes(nodeId) == 0),
+                Duration.ofSeconds(10));
+    }
+
+    @Test
     void pausesContinuousAuditUntilNextWrite() {
         String countAudits = "SELECT count(*) FROM lockstep.audits";
         simulation.runFor(Duration.ofMinutes(1));
@@ -234,6 +264,13 @@ class AuditSimulationTest {
             insertUnrelatedItem();
             simulation.runFor(Duration.ofMillis(200));
         }
+    }
+
+    private double getReservedAuditBytes(int nodeId) {
+        return simulation.node(nodeId).process().metrics().get("lockstep.memory.reserved.bytes").gauges().stream()
+                .filter(gauge -> String.valueOf(gauge.getId().getTag("pool")).startsWith("audit_"))
+                .mapToDouble(Gauge::value)
+                .sum();
     }
 
     private void insertUnrelatedItem() {

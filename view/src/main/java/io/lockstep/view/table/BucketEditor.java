@@ -5,6 +5,9 @@ import java.util.function.Predicate;
 
 /** Derives new buckets from a private copy of one, and drops the undo records that no retained cut needs. */
 final class BucketEditor {
+    /** Holds the bucket of a key that changes in every cut. */
+    private static final int MAX_IDLE_BUFFER_BYTES = 32 << 10;
+
     private final BucketCursor record = new BucketCursor();
     private final BucketCursor olderRecord = new BucketCursor();
     private final ByteWriter source = new ByteWriter();
@@ -50,9 +53,9 @@ final class BucketEditor {
     void releaseBuffers() {
         record.releaseBlock();
         olderRecord.releaseBlock();
-        source.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
-        output.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
-        body.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+        source.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
+        output.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
+        body.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
     }
 
     /** Applies a change, and keeps more than {@code maxPrunedBytes} of undo records unparsed. Returns by how much the key count grew. */

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** Rewrites a private copy of a chunk, and drops the undo records that no retained cut needs. */
 final class ChunkEditor {
+    /** A node may have thousands of tables, so each keeps only small buffers between batches. */
+    static final int MAX_IDLE_BUFFER_BYTES = 8 << 10;
+
     private final ChunkCursor entry = new ChunkCursor();
     private final ByteWriter undoRecords = new ByteWriter();
     private ByteWriter chunk = new ByteWriter();
@@ -26,8 +29,8 @@ final class ChunkEditor {
     /** Discards the chunk, which a large batch may have grown to megabytes. */
     void releaseBuffers() {
         entry.releaseBlock();
-        chunk.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
-        output.resetAndTrim(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+        chunk.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
+        output.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
     }
 
     /** Applies a range of {@code changes}, sorted by key and then by cut. Returns by how much the entry count grew. */

@@ -142,7 +142,7 @@ public final class SortedTable extends VersionedTable {
     void releaseBuffers() {
         editor.releaseBuffers();
         entry.releaseBlock();
-        splitChunk.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
+        splitChunk.resetAndTrim(ChunkEditor.MAX_IDLE_BUFFER_BYTES);
     }
 
     @Override

@@ -12,9 +12,6 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable, Ov
     /** How many blocks are located and fetched together, so that the cache misses overlap. */
     static final int PREFETCH_BATCH_SIZE = 32;
 
-    /** A node may have thousands of tables, so each keeps only small buffers between batches. */
-    static final int MAX_IDLE_BUFFER_BYTES = 8 << 10;
-
     private static final int MAX_PREFETCH_BYTES = 2048;
     /** The disk id and the file index. */
     private static final int HEAP_BYTES_PER_BLOCK = 22;

@@ -35,7 +35,7 @@ class ChunkEditorTest {
 
         editor.releaseBuffers();
 
-        assertThat(editor.getChunk().array().length).isLessThanOrEqualTo(VersionedTable.MAX_IDLE_BUFFER_BYTES);
+        assertThat(editor.getChunk().array().length).isLessThanOrEqualTo(ChunkEditor.MAX_IDLE_BUFFER_BYTES);
     }
 
     private static RowChange createChange(long cut, long key, long weight) {
