@@ -133,7 +133,7 @@ final class ViewWriter {
         history.onTick(cluster.latestCut().number(), loop.nowNanos());
         history.setLocalPins(published.listPinnedCuts());
         writers.forEach(ReplicaWriter::onTick);
-        memory.checkUnevictableBytes(writers);
+        memory.onTick(writers);
         requestPass();
         publishStatus();
         prepareSpareSlab();

@@ -60,6 +60,18 @@ class ViewFailureTest {
         assertThat(views.findProgress(1).orElseThrow().failure()).isNull();
     }
 
+    @Test
+    void cutThatWouldFillDiskFailsOnlyThatReplica() {
+        var views = new SimulatedViews(1, 256 << 20);
+        views.simulation.node(0).disk().setUsableBytes(10 << 20);
+
+        views.appendCut(createFramesWithLongCommonKeyPrefix(views.model.getLatestCut() + 1));
+        views.simulation.runUntil(() -> views.findProgress(0).orElseThrow().failure() != null, SimulatedViews.TIMEOUT);
+
+        assertThat(requireNonNull(views.findProgress(0).orElseThrow().failure()).sqlState()).isEqualTo(SqlState.DISK_FULL);
+        assertThat(views.findProgress(1).orElseThrow().failure()).isNull();
+    }
+
     private static List<Frame> createFramesWithLongCommonKeyPrefix(long cut) {
         int frameCount = 100;
         return IntStream.range(0, frameCount)

@@ -91,10 +91,12 @@ public final class MemoryBudget {
         return exhaustedRoundCount > 0 && exhaustedRoundCount < EVICTION_ROUNDS_PER_PASS;
     }
 
-    /** Fails the largest replica if all together hold too much that cannot be evicted. */
-    public void checkUnevictableBytes(List<ReplicaWriter> writers) {
+    /** Subtracts the metadata from the cache's limit, and fails the largest replica if too much cannot be evicted. */
+    public void onTick(List<ReplicaWriter> writers) {
         ToLongFunction<ReplicaWriter> getBytes = writer -> writer.getTables().getUnevictableBytes();
+        long indexBytes = sum(writers, BlockTable::getIndexBytes);
         long totalBytes = writers.stream().mapToLong(getBytes).sum();
+        arenaLimit = Math.max(budgetBytes / 4 + indexBytes, budgetBytes - (totalBytes - indexBytes));
         if (totalBytes > maxUnevictableBytes) {
             Collections.max(writers, Comparator.comparingLong(getBytes)).fail(createOversizedError(totalBytes));
         }
@@ -112,14 +114,8 @@ public final class MemoryBudget {
         replicaCount = Math.max(1, writers.size());
         reclaimer.reclaim();
         exhaustedRoundCount = isExhausted() && !writers.isEmpty() ? exhaustedRoundCount : 0;
-        if (arena.getAllocatedBytes() < budgetBytes / 8) {
-            return true;
-        }
-        long metadataBytes = 0;
-        for (ReplicaWriter writer : writers) {
-            metadataBytes += writer.getTables().getMetadataBytes();
-        }
-        arenaLimit = Math.max(budgetBytes / 4 + sum(writers, BlockTable::getIndexBytes), budgetBytes - metadataBytes);
+        
+        
         if (!exceeds(EVICTION_THRESHOLD) || writers.isEmpty()) {
             return true;
         }
@@ -133,7 +129,8 @@ public final class MemoryBudget {
                     .requestCheckpoint();
         }
         long maxRounds = isExhausted() && !needsCheckpoint ? computeUrgentRoundCount(writers) : MAX_EVICTION_ROUNDS;
-        for (int round = 0; round < maxRounds && needsEviction(writers); round++) {
+        long capturedBytes = sum(writers, BlockTable::getReplacedCapturedBytes);
+for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round++) {
             evictRound(writers);
             exhaustedRoundCount =
                     isExhausted() && !needsCheckpoint ? Math.min(exhaustedRoundCount + 1, EVICTION_ROUNDS_PER_PASS) : 0;
@@ -157,9 +154,9 @@ public final class MemoryBudget {
     }
 
     /** Replaced blocks that only a running checkpoint still holds may use the memory above the threshold. */
-    private boolean needsEviction(List<ReplicaWriter> writers) {
+    private boolean needsEviction(long replacedCapturedBytes) {
         return isExhausted()
-                || arena.getAllocatedBytes() - sum(writers, BlockTable::getReplacedCapturedBytes)
+                || arena.getAllocatedBytes() - replacedCapturedBytes
                         > EVICTION_THRESHOLD * arenaLimit;
     }
 

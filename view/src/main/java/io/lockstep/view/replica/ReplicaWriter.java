@@ -50,6 +50,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final ReplicaTasks tasks;
     private final FrameInput input;
     private final BlockLoader loader;
+private final CutSizeLimit cutSizeLimit;
     private final Runnable retentionTask;
     private final Checkpointer checkpointer;
     /** The replica answers no read until it has reached this cut. */
@@ -85,7 +86,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         tasks = new ReplicaTasks(context, tables, owner::onCorruption);
         input = new FrameInput(context, log, nextPosition, tasks);
         loader = new BlockLoader(context, store, tables, tasks);
-        retentionTask = context.history().createRetentionTask(tables);
+        cutSizeLimit = new CutSizeLimit(context, tasks);
+retentionTask = context.history().createRetentionTask(tables);
         checkpointer = new Checkpointer(
                 context.loop(),
                 context.memory().getReclaimer().getArena(),
@@ -247,7 +249,8 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private List<Frame> takeFrames(long maxBytes) {
         List<Frame> frames = input.takeFrames(maxBytes);
         for (Frame frame : frames) {
-            checkpointer.addFrame(frame);
+            cutSizeLimit.addFrame(frame);
+checkpointer.addFrame(frame);
             nextPosition = frame.nextPosition();
         }
         if (tables.getAvailability() == Availability.CATCHING_UP) {

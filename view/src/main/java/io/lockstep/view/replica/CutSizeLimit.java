@@ -1,0 +1,35 @@
+package io.lockstep.view.replica;
+
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.protocol.stream.Frame;
+/** Fails a replica once one cut, such as that of a runaway join, has taken about half of the free disk space. */
+final class CutSizeLimit {
+    private static final int CHECK_INTERVAL_BYTES = 16 << 20;
+
+    private final ReplicaContext context;
+    private final ReplicaTasks tasks;
+    private long cutBytes;
+
+    CutSizeLimit(ReplicaContext context, ReplicaTasks tasks) {
+        this.context = context;
+        this.tasks = tasks;
+    }
+
+    void addFrame(Frame frame) {
+        long previousBytes = frame.part() == 0 ? 0 : cutBytes;
+        cutBytes = previousBytes + frame.sizeBytes();
+        if (cutBytes / CHECK_INTERVAL_BYTES > previousBytes / CHECK_INTERVAL_BYTES) {
+            startCheck(frame.cut(), cutBytes);
+        }
+    }
+
+    private void startCheck(long cut, long byteCount) {
+        tasks.runBlocking(context.heap().tasks, 0, context.runtime().disk()::usableBytes, usableBytes -> {
+            if (byteCount > usableBytes) {
+                throw new SqlException(SqlState.DISK_FULL,
+                        "cut %d has sent a view replica %d bytes, and only %d bytes of disk space remain".formatted(cut, byteCount, usableBytes));
+            }
+        });
+    }
+}
