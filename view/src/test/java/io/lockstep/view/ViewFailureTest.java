@@ -68,7 +68,8 @@ class ViewFailureTest {
         views.appendCut(createFramesWithLongCommonKeyPrefix(views.model.getLatestCut() + 1));
         views.simulation.runUntil(() -> views.findProgress(0).orElseThrow().failure() != null, SimulatedViews.TIMEOUT);
 
-        assertThat(requireNonNull(views.findProgress(0).orElseThrow().failure()).sqlState()).isEqualTo(SqlState.DISK_FULL);
+        assertThat(requireNonNull(views.findProgress(0).orElseThrow().failure()).sqlState())
+                .isEqualTo(SqlState.DISK_FULL);
         assertThat(views.findProgress(1).orElseThrow().failure()).isNull();
     }
 

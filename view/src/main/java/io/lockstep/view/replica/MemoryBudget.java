@@ -114,8 +114,7 @@ public final class MemoryBudget {
         replicaCount = Math.max(1, writers.size());
         reclaimer.reclaim();
         exhaustedRoundCount = isExhausted() && !writers.isEmpty() ? exhaustedRoundCount : 0;
-        
-        
+
         if (!exceeds(EVICTION_THRESHOLD) || writers.isEmpty()) {
             return true;
         }
@@ -130,7 +129,7 @@ public final class MemoryBudget {
         }
         long maxRounds = isExhausted() && !needsCheckpoint ? computeUrgentRoundCount(writers) : MAX_EVICTION_ROUNDS;
         long capturedBytes = sum(writers, BlockTable::getReplacedCapturedBytes);
-for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round++) {
+        for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round++) {
             evictRound(writers);
             exhaustedRoundCount =
                     isExhausted() && !needsCheckpoint ? Math.min(exhaustedRoundCount + 1, EVICTION_ROUNDS_PER_PASS) : 0;
@@ -155,9 +154,7 @@ for (int round = 0; round < maxRounds && needsEviction(capturedBytes); round++) 
 
     /** Replaced blocks that only a running checkpoint still holds may use the memory above the threshold. */
     private boolean needsEviction(long replacedCapturedBytes) {
-        return isExhausted()
-                || arena.getAllocatedBytes() - replacedCapturedBytes
-                        > EVICTION_THRESHOLD * arenaLimit;
+        return isExhausted() || arena.getAllocatedBytes() - replacedCapturedBytes > EVICTION_THRESHOLD * arenaLimit;
     }
 
     /** Moves the CLOCK hands of all tables together, which approximates one clock over all blocks. */

@@ -50,7 +50,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     private final ReplicaTasks tasks;
     private final FrameInput input;
     private final BlockLoader loader;
-private final CutSizeLimit cutSizeLimit;
+    private final CutSizeLimit cutSizeLimit;
     private final Runnable retentionTask;
     private final Checkpointer checkpointer;
     /** The replica answers no read until it has reached this cut. */
@@ -87,7 +87,7 @@ private final CutSizeLimit cutSizeLimit;
         input = new FrameInput(context, log, nextPosition, tasks);
         loader = new BlockLoader(context, store, tables, tasks);
         cutSizeLimit = new CutSizeLimit(context, tasks);
-retentionTask = context.history().createRetentionTask(tables);
+        retentionTask = context.history().createRetentionTask(tables);
         checkpointer = new Checkpointer(
                 context.loop(),
                 context.memory().getReclaimer().getArena(),
@@ -250,7 +250,7 @@ retentionTask = context.history().createRetentionTask(tables);
         List<Frame> frames = input.takeFrames(maxBytes);
         for (Frame frame : frames) {
             cutSizeLimit.addFrame(frame);
-checkpointer.addFrame(frame);
+            checkpointer.addFrame(frame);
             nextPosition = frame.nextPosition();
         }
         if (tables.getAvailability() == Availability.CATCHING_UP) {

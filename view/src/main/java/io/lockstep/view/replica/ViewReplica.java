@@ -94,6 +94,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
     private int failureCount;
     private long lastFailureNanos;
     private boolean isBusy;
+    private boolean hasDeletionFailed;
     private long retryAtNanos;
     private long holdUntilNanos;
     private long reportedCheckpointCut = ReplicaProgress.NO_CUT;
@@ -150,10 +151,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         if (writer != null && writer.tryRelease()) {
             writer = null;
         }
-        if (writer == null && !isBusy && context.loop().nowNanos() - retryAtNanos >= 0) {
-            if ((state == State.RECOVER || state == State.COPY) && !(admission instanceof ReplicaAdmission.Run)) {
-                return false;
-            }
+        if (writer == null && !isBusy && isStateWorkDue()) {
             switch (state) {
                 case RECOVER -> recover();
                 case DISCARD -> runBlocking(0, this::deleteStoredState, _ -> advance(State.DISCARD, State.COPY));
@@ -285,6 +283,16 @@ public final class ViewReplica implements ReplicaWriter.Owner {
         context.requestStep().run();
     }
 
+    /** Backoff and admission delay loading, but not the deletion that frees the disk. */
+    private boolean isStateWorkDue() {
+        boolean hasDelayElapsed = context.loop().nowNanos() - retryAtNanos >= 0;
+        return switch (state) {
+            case RECOVER, COPY -> hasDelayElapsed && admission instanceof ReplicaAdmission.Run;
+            case DISCARD -> hasDelayElapsed || !hasDeletionFailed;
+            case RUN, REMOVE, REMOVED -> true;
+        };
+    }
+
     private void advance(State expected, State next) {
         if (state == expected) {
             enter(next);
@@ -379,7 +387,7 @@ public final class ViewReplica implements ReplicaWriter.Owner {
                 },
                 cause -> {
                     isBusy = false;
-                    retryAtNanos = context.loop().nowNanos() + RETRY_DELAY_NANOS;
+                    hasDeletionFailed = startState == State.DISCARD;
                     if (startState == State.REMOVE) {
                         LOG.warn("Cannot delete {}; the next start of this node will", key, cause);
                         enter(State.REMOVED);
