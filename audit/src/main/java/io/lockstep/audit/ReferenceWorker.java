@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import io.lockstep.protocol.shard.ScanMemory;
 import com.google.common.primitives.Ints;
 import io.lockstep.protocol.audit.AuditJob;
 import io.lockstep.protocol.audit.AuditMessage;
@@ -197,7 +198,7 @@ final class ReferenceWorker {
                             job.cut(),
                             PortableContext.NONE,
                             shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
-                            choosePrefetch(job))
+                            choosePrefetch(job), ScanMemory.createUnshared(context.loop()))
                     .openScan(query);
         }
         int exchangeIndex = DistributedPlan.getExchangeIndex(query.scan());

@@ -37,6 +37,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         PROJECTOR_WIDE_SCAN_PAGES,
         QUERY_OPERATORS,
         WRITE_SETS,
+QUERY_SCAN_PAGES,
     }
 
     /** Divides {@code totalBytes} between the views, which are in native memory, and the heap. */
@@ -85,7 +86,8 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
                 case PROJECTOR_SCAN_PAGES -> getBudget(Role.PROJECTOR) / 8;
                 case PROJECTOR_ENTRIES, PROJECTOR_SPILLED_PAGES, PROJECTOR_WIDE_SCAN_PAGES ->
                     getBudget(Role.PROJECTOR) / 16;
-                case QUERY_OPERATORS -> getBudget(Role.GATEWAY) / 2;
+                case QUERY_SCAN_PAGES -> getBudget(Role.GATEWAY) / 4;
+case QUERY_OPERATORS -> getBudget(Role.GATEWAY) / 2;
             };
         }
 

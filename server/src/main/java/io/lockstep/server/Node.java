@@ -125,7 +125,7 @@ public final class Node {
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 new GatewayMemory(
                         createPool(MemoryPlan.Pool.QUERY_OPERATORS),
-                        createPool(MemoryPlan.Pool.WIDE_ROWS),
+                        createPool(MemoryPlan.Pool.QUERY_SCAN_PAGES), createPool(MemoryPlan.Pool.WIDE_ROWS),
                         createPool(MemoryPlan.Pool.SESSIONS)),
                 config.tuning());
         controller = joined;

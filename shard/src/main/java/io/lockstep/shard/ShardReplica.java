@@ -1,5 +1,6 @@
 package io.lockstep.shard;
 
+import io.lockstep.protocol.shard.ShardMessage;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -97,7 +98,13 @@ final class ShardReplica implements StateMachine {
         }
     }
 
-    void sendLeaderStatus(Address client) {
+    void onCancelRequest(ShardMessage.CancelRequest message) {
+if (leader != null) {
+leader.onCancelRequest(message);
+}
+}
+
+void sendLeaderStatus(Address client) {
         boolean notReady = leader == null && group.leaderId() == context.nodeId();
         context.endpoint()
                 .send(

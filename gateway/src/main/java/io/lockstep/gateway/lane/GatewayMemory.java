@@ -6,7 +6,8 @@ import io.lockstep.runtime.memory.MemoryPool;
  * The memory pools that all sessions of a node share.
  *
  * @param operators for sorts, hash tables and subquery results
+ * @param scanPages for the pages that table scans read ahead
  * @param wideRows for executions whose rows exceed the size of a page
  * @param sessions for messages, statements, parameters, queued writes and results
  */
-public record GatewayMemory(MemoryPool operators, MemoryPool wideRows, MemoryPool sessions) {}
+public record GatewayMemory(MemoryPool operators, MemoryPool scanPages, MemoryPool wideRows, MemoryPool sessions) {}

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.query;
 
+import io.lockstep.protocol.shard.ScanMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.lane.Lane;
@@ -175,7 +176,7 @@ final class ClusterScans implements ScanProvider {
                 requireNonNull(cut),
                 PortableContext.capture(context, context.parameters(), true),
                 _ -> true,
-                TableScans.Prefetch.forCluster(lane.resources().tuning()));
+                TableScans.Prefetch.forCluster(lane.resources().tuning()), new ScanMemory(lane.resources().memory().scanPages(), context.getWideRowMemory()));
     }
 
     private boolean hasLockedRows(ScanQuery query) {

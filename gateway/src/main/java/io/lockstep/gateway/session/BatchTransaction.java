@@ -1,5 +1,6 @@
 package io.lockstep.gateway.session;
 
+import java.util.concurrent.CompletableFuture;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
@@ -50,7 +51,10 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     }
 
     private void commit(ShardStatement statement, Consumer<ShardResult> callback) {
-        transaction.commit(List.of(statement), session.createStatementOptions(), result -> {
+        CompletableFuture<Void> reply = new CompletableFuture<>();
+var _ = session.cancellation().addListener(reply, transaction::cancelEvaluation);
+transaction.commit(List.of(statement), session.createStatementOptions(), result -> {
+reply.complete(null);
             if (waitReporter != null) {
                 waitReporter.cancel();
             }

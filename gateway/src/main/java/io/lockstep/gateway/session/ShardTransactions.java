@@ -295,12 +295,14 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         } else {
             replies = sendConcurrently(targets, commits);
         }
-        // A commit in flight may still succeed, so a cancellation only ends lock waits and the replies decide.
+        // A commit in flight may still succeed, so a cancellation only ends lock waits and costly
+// expressions, and the replies decide.
         return session.cancellation()
                 .addListener(replies, () -> {
                     for (Participant participant : targets) {
-                        if (!participant.isLocked) {
-                            participant.transaction.rollback();
+                        participant.transaction.cancelEvaluation();
+if (!participant.isLocked) {
+participant.transaction.rollback();
                         }
                     }
                 })

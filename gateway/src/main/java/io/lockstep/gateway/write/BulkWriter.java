@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class BulkWriter {
 
     private static final int MAX_QUEUED_BATCHES = 64;
-    private static final int MAX_ATTEMPT_COUNT = 100;
+private static final long MIN_PENDING_LIMIT_BYTES = 12 << 20;
+    private static final long MIN_FLUSH_BYTES = 512 << 10;
+private static final int MAX_ATTEMPT_COUNT = 100;
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
     private record Batch(int shardId, ParameterBatch rows) {}
@@ -44,9 +46,11 @@ final class BulkWriter {
     private final BitSet busyShards = new BitSet();
     private final BatchWindow window;
     private final long maxRunBytes;
+private final long maxPendingBytes;
     private ShardPlan plan;
     private long catalogVersion;
     private long committedRowCount;
+private long pendingBytes;
     private @Nullable SqlError error;
     private CompletableFuture<Void> nextReply = new CompletableFuture<>();
 
@@ -60,7 +64,8 @@ final class BulkWriter {
         this.openBatches = new ParameterBatch[metadata.shardCount()];
         this.window = new BatchWindow(
                 metadata.listShardHostIds().size() / metadata.settings().replicationFactor());
-        this.plan = write.shardPlan();
+        this.maxPendingBytes = Math.max(MIN_PENDING_LIMIT_BYTES, 2L * (MAX_QUEUED_BATCHES + openBatches.length) * session.lane().resources().tuning().bulkBatchBytes());
+this.plan = write.shardPlan();
         this.catalogVersion = write.catalogVersion();
     }
 
@@ -74,15 +79,26 @@ final class BulkWriter {
         if (batch != null
                 && (batch.sizeBytes() < session.lane().resources().tuning().bulkBatchBytes()
                         || (batch.sizeBytes() < maxRunBytes && batch.endsWithKey(shardKey)))) {
-            batch.add(shardKey, row);
-            return Futures.DONE;
+            return addToBatch(batch, shardKey, row);
         }
         sealBatch(shardId);
         ParameterBatch nextBatch = new ParameterBatch();
-        nextBatch.add(shardKey, row);
         openBatches[shardId] = nextBatch;
-        return awaitRepliesWhile(() -> queue.size() >= MAX_QUEUED_BATCHES);
-    }
+return addToBatch(nextBatch, shardKey, row).thenCompose(_ -> awaitRepliesWhile(() -> queue.size() >= MAX_QUEUED_BATCHES));
+}
+
+/** Returns the size of the rows that have been added and not answered. */
+long pendingBytes() {
+return pendingBytes;
+}
+
+/** Waits for all pending rows if they are wide, or if the node is short of memory. */
+private CompletableFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, Object[] row) {
+long previousBytes = batch.sizeBytes();
+batch.add(shardKey, row);
+pendingBytes += batch.sizeBytes() - previousBytes;
+return pendingBytes > maxPendingBytes || (pendingBytes > MIN_FLUSH_BYTES && session.connection().memory().isScarce(batch.sizeBytes())) ? finish() : Futures.DONE;
+}
 
     CompletableFuture<Void> finish() {
         IntStream.range(0, openBatches.length).forEach(this::sealBatch);
@@ -174,6 +190,7 @@ final class BulkWriter {
             error = PartialCommits.chooseError(error, failure);
         }
         busyShards.clear(batch.shardId);
+pendingBytes -= batch.rows.sizeBytes();
         sendQueuedBatches();
         CompletableFuture<Void> reply = nextReply;
         nextReply = new CompletableFuture<>();

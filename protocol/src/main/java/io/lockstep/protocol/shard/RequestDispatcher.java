@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.runtime.Cancellable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -63,7 +64,8 @@ final class RequestDispatcher {
         this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
     }
 
-    void submit(int shardId, Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
+    /** Sends a request. Cancelling it stops costly expressions, and {@code callback} still gets the outcome. */
+Cancellable submit(int shardId, Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
         if (clientId == 0) {
             clientId = loop.random().nextLong();
         }
@@ -72,8 +74,9 @@ final class RequestDispatcher {
             route = new Route(shardId);
             routes.put(shardId, route);
         }
-        route.add(operation, statements, callback);
-        scheduleTick();
+        PendingRequest request = route.add(operation, statements, callback);
+scheduleTick();
+return request;
     }
 
     /** Returns the id that the requests carry. The first request assigns it. */
@@ -108,7 +111,7 @@ final class RequestDispatcher {
         return STALLED_AFTER_NANOS;
     }
 
-    private static final class PendingRequest {
+    private static final class PendingRequest implements Cancellable {
         final long sequence;
         final long knownIndex;
         final long createdNanos;
@@ -117,6 +120,7 @@ final class RequestDispatcher {
         final Consumer<ShardResult> callback;
         int sendCount;
         long retransmitNanos;
+boolean isCancelled;
 
         PendingRequest(
                 long sequence,
@@ -131,7 +135,12 @@ final class RequestDispatcher {
             this.operation = operation;
             this.statements = List.copyOf(statements);
             this.callback = callback;
-        }
+}
+
+@Override
+public void cancel() {
+isCancelled = true;
+}
     }
 
     /** The leader of one shard and the requests that await its answer. */
@@ -150,7 +159,7 @@ final class RequestDispatcher {
             this.shardId = shardId;
         }
 
-        void add(Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
+        PendingRequest add(Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
             long now = loop.nowNanos();
             knownIndex = Math.max(knownIndex, cluster.latestCut().indexes()[shardId]);
             PendingRequest request =
@@ -163,8 +172,9 @@ final class RequestDispatcher {
             if (leaderAddress == null) {
                 queryLeader(now);
             } else {
-                send(request, now);
-            }
+send(request, now);
+}
+return request;
         }
 
         private void queryLeader(long now) {
@@ -263,12 +273,24 @@ final class RequestDispatcher {
             if (leaderAddress == null || silenceNanos > PROBE_AFTER_NANOS) {
                 queryLeader(now);
             }
-            if (oldestAgeNanos >= RETRANSMIT_NANOS) {
+            if (leaderAddress != null && oldestAgeNanos >= TICK_NANOS) {
+sendCancellations(leaderAddress);
+}
+if (oldestAgeNanos >= RETRANSMIT_NANOS) {
                 List.copyOf(pending.values()).forEach(request -> retransmitOrFail(request, now));
             }
         }
 
-        private void retransmitOrFail(PendingRequest request, long now) {
+        /** They are repeated, because one may be lost, or arrive before the evaluation starts. */
+private void sendCancellations(Address leader) {
+for (PendingRequest request : pending.values()) {
+if (request.isCancelled) {
+endpoint.send(leader, new ShardMessage.CancelRequest(shardId, clientId, request.sequence));
+}
+}
+}
+
+private void retransmitOrFail(PendingRequest request, long now) {
             if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS
                     || now - request.createdNanos > computeTimeoutNanos(request.operation)) {
                 pending.remove(request.sequence);

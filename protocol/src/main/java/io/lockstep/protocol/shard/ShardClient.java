@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.runtime.EventLoop;
@@ -40,12 +41,12 @@ public final class ShardClient {
     }
 
     /** Runs queries on the rows under {@code shardKey}, linearizably and without a lock. */
-    public void read(
+    public Cancellable read(
             byte[] shardKey,
             List<ShardStatement> statements,
             StatementOptions options,
             Consumer<ShardResult> callback) {
-        submit(Mode.READ, 0, -1, List.of(shardKey), statements, options, callback);
+        return submit(Mode.READ, 0, -1, List.of(shardKey), statements, options, callback);
     }
 
     /** Returns a transaction under {@code shardKeys}, which are distinct, ascending and on one shard. */
@@ -75,8 +76,7 @@ public final class ShardClient {
         return dispatcher.clientId();
     }
 
-    void submit(
-            Mode mode,
+    Cancellable submit(Mode mode,
             long transactionId,
             int keptStatementCount,
             List<byte[]> shardKeys,
@@ -90,6 +90,6 @@ public final class ShardClient {
         }
         Operation operation =
                 new Operation.Execute(mode, transactionId, keptStatementCount, shardKeys, calls, List.of(), options);
-        dispatcher.submit(shardOf(shardKeys.getFirst()), operation, statements, callback);
+        return dispatcher.submit(shardOf(shardKeys.getFirst()), operation, statements, callback);
     }
 }

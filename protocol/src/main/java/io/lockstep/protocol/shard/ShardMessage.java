@@ -40,7 +40,10 @@ public sealed interface ShardMessage extends Message {
     /** Has no effect but to open the connection between two shard lanes. */
     record Keepalive() implements ShardMessage {}
 
-    /** Asks the client to send the request again with its plans. */
+    /** Stops the costly expressions of a request, if it is evaluating any. The request is still answered. */
+record CancelRequest(int shardId, long clientId, long sequence) implements ShardMessage {}
+
+/** Asks the client to send the request again with its plans. */
     record UnknownPlan(int shardId, long sequence) implements ShardMessage {}
 
     /**

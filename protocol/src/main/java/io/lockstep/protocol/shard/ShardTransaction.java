@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.runtime.Cancellable;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -32,7 +33,8 @@ public final class ShardTransaction {
     private List<LockId> blockers = List.of();
     private long blockersReceivedNanos;
     private int statementCount;
-    private boolean sent;
+    private Cancellable request = Cancellable.NONE;
+private boolean sent;
     private boolean lockAcquired;
     private boolean leased;
     private boolean finished;
@@ -95,7 +97,12 @@ public final class ShardTransaction {
         statementCount = Math.min(statementCount, keptStatementCount);
     }
 
-    /** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
+    /** Makes the running request fail with 57014 if it is evaluating costly expressions. */
+public void cancelEvaluation() {
+request.cancel();
+}
+
+/** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
     public void rollback() {
         if (sent && !finished) {
             client.submit(shardId, new Operation.Rollback(transactionId), _ -> {});
@@ -107,8 +114,7 @@ public final class ShardTransaction {
             Mode mode, List<ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
         checkState(!finished, "transaction %s has finished", transactionId);
         sent = true;
-        client.submit(
-                mode, transactionId, lockAcquired ? statementCount : -1, shardKeys, statements, options, result -> {
+        request = client.submit(mode, transactionId, lockAcquired ? statementCount : -1, shardKeys, statements, options, result -> {
                     if (result.blockers() != null && !finished && waitListener.onLockWait()) {
                         blockers = result.blockers();
                         blockersReceivedNanos = client.loop().nowNanos();
@@ -125,8 +131,9 @@ public final class ShardTransaction {
     }
 
     private void recordResult(Mode mode, ShardResult result) {
-        blockers = List.of();
-        statementCount += result.statements().size();
+        request = Cancellable.NONE;
+blockers = List.of();
+statementCount += result.statements().size();
         lockAcquired |= result.error() == null || !result.statements().isEmpty();
         if (mode == Mode.COMMIT && result.error() == null) {
             finish();

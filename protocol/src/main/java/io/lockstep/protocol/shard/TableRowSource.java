@@ -1,5 +1,7 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.sql.executor.WideRowMemory;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Cancellable;
@@ -33,6 +35,7 @@ final class TableRowSource implements RowSource {
     private static final int MAX_NARROW_ROW_BYTES = 128 << 10;
 
     private final TableScans scans;
+private final MemoryReservation pageMemory;
     private final long storageId;
     private final ScanRequest.Access access;
     private final @Nullable ScanFragment fragment;
@@ -50,6 +53,8 @@ final class TableRowSource implements RowSource {
     /** Whether a page that may have a wide row is requested or buffered. */
     private boolean hasWidePage;
 
+private boolean isClosed;
+
     private record BufferedPage(byte[] packedRows, int slotCount, boolean isWide) {}
 
     TableRowSource(
@@ -59,6 +64,7 @@ final class TableRowSource implements RowSource {
             @Nullable ScanFragment fragment,
             PackedRows.RowDecoder<Object[]> decoder) {
         this.scans = scans;
+this.pageMemory = scans.memory().pages().createReservation();
         this.storageId = table.storageId();
         this.access = path.hasWholeKeys()
                 ? ScanRequest.Access.ONE_KEY
@@ -91,6 +97,8 @@ final class TableRowSource implements RowSource {
         idleCursors.clear();
         idleWideCursors.clear();
         pages.clear();
+pageMemory.release();
+isClosed = true;
     }
 
     private void deliverPage() {
@@ -99,12 +107,13 @@ final class TableRowSource implements RowSource {
         }
         BufferedPage page = pages.poll();
         freeSlotCount += page == null ? 0 : page.slotCount();
-        hasWidePage &= page == null || !page.isWide();
+        pageMemory.shrink(page == null || page.isWide() ? 0 : page.packedRows().length);
+hasWidePage &= page == null || !page.isWide();
         if (!hasWidePage && !idleWideCursors.isEmpty()) {
             hasWidePage = true;
-            idleWideCursors.removeFirst().requestPage();
+            idleWideCursors.removeFirst().requestWidePage();
         }
-        while (!idleCursors.isEmpty() && freeSlotCount > 0) {
+        while (!idleCursors.isEmpty() && freeSlotCount > 0 && idleCursors.getFirst().tryReservePage()) {
             idleCursors.removeFirst().requestPage();
         }
         boolean isLast = pages.isEmpty() && activeCursors.isEmpty();
@@ -123,7 +132,8 @@ final class TableRowSource implements RowSource {
                 Math.min(ScanRequest.SMALL_PAGE_BYTES, scans.prefetch().pageBytes());
         private long rowCount;
         private boolean isWide;
-        private Cancellable call = Cancellable.NONE;
+private int maxRowBytes = MAX_NARROW_ROW_BYTES;
+private Cancellable call = Cancellable.NONE;
 
         Cursor(int shardId, KeyRange range) {
             this.shardId = shardId;
@@ -131,7 +141,35 @@ final class TableRowSource implements RowSource {
             this.toKey = range.end();
         }
 
-        void requestPage() {
+        /** Reserves the next page. If the pool is full, a scan without any page still gets a small one. */
+boolean tryReservePage() {
+if (pageMemory.tryGrow(pageBytes)) {
+return true;
+}
+if (!activeCursors.isEmpty() || !pages.isEmpty()) {
+return false;
+}
+pageBytes = Math.min(pageBytes, MAX_NARROW_ROW_BYTES);
+pageMemory.forceGrow(pageBytes);
+return true;
+}
+
+void requestWidePage() {
+activeCursors.add(this);
+pageMemory.forceGrow(pageBytes);
+WideRowMemory wideRows = scans.memory().wideRows();
+if (wideRows.tryAdmitRow(maxRowBytes)) {
+requestPage();
+return;
+}
+wideRows.awaitAdmission(maxRowBytes, () -> {
+if (!isClosed) {
+requestPage();
+}
+}, request::fail);
+}
+
+void requestPage() {
             Cut cut = scans.cut();
             var message = new ScanRequest(
                     shardId,
@@ -147,20 +185,20 @@ final class TableRowSource implements RowSource {
             freeSlotCount -= slotCount;
             activeCursors.add(this);
             call = scans.scanner()
-                    .scan(
-                            isWide ? message : message.withMaxRowBytes(MAX_NARROW_ROW_BYTES),
+                    .fetchPage(message.withMaxRowBytes(maxRowBytes),
                             page -> onPage(page, slotCount),
-                            error -> onError(error, slotCount));
+                            failure -> onFailure(failure, slotCount));
         }
 
-        private void onError(SqlError error, int slotCount) {
-            if (isWide
-                    || !scans.prefetch().allowsWideRows()
-                    || !error.sqlState().equals(SqlState.OUT_OF_MEMORY)) {
-                request.fail(error);
-                return;
-            }
-            isWide = true;
+        private void onFailure(ShardMessage.ScanFailure failure, int slotCount) {
+if (failure.refusedRowBytes() == 0 || !scans.prefetch().allowsWideRows()) {
+request.fail(failure.error());
+return;
+}
+isWide = true;
+// The margin saves a round trip for each slightly wider row.
+maxRowBytes = failure.refusedRowBytes() + MAX_NARROW_ROW_BYTES;
+pageMemory.shrink(pageBytes);
             activeCursors.remove(this);
             idleWideCursors.add(this);
             freeSlotCount += slotCount;
@@ -169,7 +207,9 @@ final class TableRowSource implements RowSource {
 
         private void onPage(ScanPage page, int slotCount) {
             activeCursors.remove(this);
-            pages.add(new BufferedPage(page.packedRows(), slotCount, isWide));
+            pageMemory.shrink(pageBytes);
+pageMemory.forceGrow(isWide ? 0 : page.packedRows().length);
+pages.add(new BufferedPage(page.packedRows(), slotCount, isWide));
             rowCount += page.rowCount();
             if (page.nextKey() != null && rowCount < rowLimitPerRange) {
                 if (access == ScanRequest.Access.BACKWARD) {

@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import io.lockstep.runtime.memory.MemoryLimitException;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.shard.Operation;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Runs the statements of one request against a transaction's write set. It touches nothing else that is mutable, so it
  * can run on any thread. A failed statement is undone and ends the run.
  */
-public final class Execution {
+public final class Execution implements RowTask {
     private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
 
     /** A result is encoded in a growing buffer, and then copied. */
@@ -76,7 +77,8 @@ public final class Execution {
      * @return false if {@code source} threw {@link WouldBlockException} or the memory allowance did not suffice, in which
      *     case run it again on another source or with more memory
      */
-    public boolean run(RowReader source) {
+    @Override
+public boolean run(RowReader source) {
         truncate(0);
         writeSet.startRequest();
         resultBytes = 0;
@@ -97,7 +99,7 @@ public final class Execution {
             return false;
         } catch (SqlException e) {
             failAt(results.size(), e.error());
-        } catch (StorageException e) {
+        } catch (StorageException | MemoryLimitException e) {
             throw e;
         } catch (RuntimeException e) {
             // Only the write set has changed, so a defect in one statement need not stop the node.
@@ -110,7 +112,13 @@ public final class Execution {
         return true;
     }
 
-    /** Undoes the request's statements from {@code statementIndex} on, and makes that one fail with {@code cause}. */
+    @Override
+public void abort(SqlError cause) {
+failAt(results.size(), cause);
+isFinished = true;
+}
+
+/** Undoes the request's statements from {@code statementIndex} on, and makes that one fail with {@code cause}. */
     public void failAt(int statementIndex, SqlError cause) {
         truncate(statementIndex);
         error = cause;

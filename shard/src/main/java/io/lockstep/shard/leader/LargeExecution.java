@@ -20,7 +20,8 @@ final class LargeExecution {
 
     private final LeaderServices services;
     private final LeaderLog log;
-    private final WriteSet writeSet;
+    private final ActiveRequest request;
+private final WriteSet writeSet;
     private final Execution execution;
     private final boolean commits;
     private final BooleanSupplier isAborted;
@@ -28,14 +29,14 @@ final class LargeExecution {
 
     LargeExecution(
             LeaderServices services,
-            LeaderLog log,
-            WriteSet writeSet,
+            LeaderLog log, ActiveRequest request, WriteSet writeSet,
             Execution execution,
             boolean commits,
             BooleanSupplier isAborted,
             Runnable onFinished) {
         this.services = services;
         this.log = log;
+this.request = request;
         this.writeSet = writeSet;
         this.execution = execution;
         this.commits = commits;
@@ -75,7 +76,7 @@ final class LargeExecution {
                 return;
             }
             execution.setMemoryAllowance(Math.min(allowanceBytes, services.getMaxWriteSetHeapBytes()));
-            log.readOffLoop(execution::run, () -> {
+            log.readOffLoop(request, execution, () -> {
                 if (execution.isFinished()) {
                     reserveEntry(memory);
                 } else {

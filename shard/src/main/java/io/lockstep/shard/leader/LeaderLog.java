@@ -1,5 +1,8 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.shard.execution.RowTask;
+import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -29,6 +32,7 @@ final class LeaderLog {
     private final ReplicatedGroup group;
     private final AppliedState state;
     private final LeaderRows rows;
+private final CostlyRequests costlyRequests;
     private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
     private final Queue<Waiter> readWaiters = new ArrayDeque<>();
     private final Queue<LargeProposal> largeProposals = new ArrayDeque<>();
@@ -37,6 +41,7 @@ final class LeaderLog {
 
     LeaderLog(LeaderServices services, ReplicatedGroup group, AppliedState state) {
         this.services = services;
+this.costlyRequests = new CostlyRequests(services);
         this.group = group;
         this.state = state;
         this.rows = new LeaderRows(services, state);
@@ -89,48 +94,66 @@ final class LeaderLog {
     }
 
     /**
-     * Runs {@code reader} on the loop, or on another thread if it is {@code large} or returns false there because it
-     * would block. Then runs {@code onFinished} on the loop.
-     */
-    void read(boolean large, Predicate<RowReader> reader, Runnable onFinished) {
-        services.readBudget.startRequest();
-        if (!large && readOnLoop(reader)) {
-            onFinished.run();
-            return;
-        }
-        readOffLoop(reader, () -> {
-            if (!closed) {
-                onFinished.run();
-            }
-        });
-    }
+     * Runs {@code task} on the loop, or on another thread if it is {@code large}, would block or exceeds the work budget.
+ * Then runs {@code onFinished} on the loop.
+ */
+void read(ActiveRequest request, boolean large, RowTask task, Runnable onFinished) {
+services.readBudget.startRequest();
+if (!large && readOnLoop(task)) {
+onFinished.run();
+return;
+}
+readOffLoop(request, task, () -> {
+if (!closed) {
+onFinished.run();
+}
+});
+}
 
-    /** Runs {@code reader} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
-    void readOffLoop(Predicate<RowReader> reader, Runnable onFinished) {
-        LeaderRows.Frozen frozen = rows.freeze();
-        services.offLoopCounter.increment();
-        services.offLoopRequestCount++;
-        services.store
-                .statementReads()
-                .submit(
-                        () -> {
-                            try (frozen) {
-                                return reader.test(frozen);
-                            }
-                        },
-                        _ -> {
-                            services.offLoopRequestCount--;
-                            onFinished.run();
-                        });
-    }
+/** Runs {@code task} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
+void readOffLoop(ActiveRequest request, RowTask task, Runnable onFinished) {
+LeaderRows.Frozen frozen = rows.freeze();
+services.offLoopCounter.increment();
+services.offLoopRequestCount++;
+services.store.statementReads().submit(() -> tryRunAndClose(task, frozen), isWithinBudget -> {
+services.offLoopRequestCount--;
+if (isWithinBudget) {
+onFinished.run();
+return;
+}
+costlyRequests.run(request, task, frozen, () -> {
+frozen.close();
+onFinished.run();
+});
+});
+}
 
-    private boolean readOnLoop(Predicate<RowReader> reader) {
-        try {
-            return reader.test(rows);
+CostlyRequests costlyRequests() {
+return costlyRequests;
+}
+
+/** Returns false, and leaves {@code frozen} open, if the task exceeds the work budget of a blocking thread. */
+private static boolean tryRunAndClose(RowTask task, LeaderRows.Frozen frozen) {
+boolean isWithinBudget = WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, () -> task.run(frozen)) != null;
+if (isWithinBudget) {
+frozen.close();
+}
+return isWithinBudget;
+}
+
+private boolean readOnLoop(RowTask task) {
+WorkMeter meter = WorkMeter.getCurrent();
+long previousLimit = meter.startBudget();
+try {
+return task.run(rows);
+} catch (WorkInterruption _) {
+return false;
         } catch (StorageException e) {
             services.store.haltOnFailure(e);
             throw e;
-        }
+} finally {
+meter.endBudget(previousLimit);
+}
     }
 
     void onWritten() {
@@ -167,6 +190,7 @@ final class LeaderLog {
 
     void close() {
         closed = true;
+costlyRequests.close();
         largeProposals.forEach(proposal -> services.writeSets.release(proposal.heapBytes()));
         largeProposals.clear();
     }

@@ -1,5 +1,7 @@
 package io.lockstep.shard.leader;
 
+import java.util.LinkedHashMap;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.memory.LruCache;
@@ -17,7 +19,9 @@ final class PlanCache {
     /** A decoded and compiled plan takes about this many bytes for each encoded one. */
     private static final int EXPANSION_FACTOR = 12;
 
-    private record CachedPlan(CompiledPlan plan, int encodedBytes) {}
+    private static final int MAX_SMALL_PLAN_BYTES = 32 << 10;
+
+record CachedPlan(CompiledPlan plan, int encodedBytes) {}
 
     private final LruCache<UUID, CachedPlan> plans;
 
@@ -29,7 +33,34 @@ final class PlanCache {
     @Nullable
     List<CompiledPlan> resolve(Operation.Execute operation) {
         // The plans of one request may together exceed the cache.
-        Map<UUID, CachedPlan> attached = operation.plans().isEmpty() ? Map.of() : addPlans(operation.plans());
+        return listPlans(operation, operation.plans().isEmpty() ? Map.of() : addPlans(operation.plans()));
+}
+
+/** Like {@link #resolve(Operation.Execute)}, with the result of {@link #compilePlans}. */
+@Nullable List<CompiledPlan> resolve(Operation.Execute operation, Map<UUID, CachedPlan> attached) {
+attached.forEach(plans::put);
+return listPlans(operation, attached);
+}
+
+/** Returns whether compiling the attached plans takes too long for an event loop. */
+static boolean hasLargePlans(Operation.Execute operation) {
+return !operation.plans().isEmpty() && operation.plans().stream().mapToLong(plan -> plan.length).sum() > MAX_SMALL_PLAN_BYTES;
+}
+
+static Map<UUID, CachedPlan> compilePlans(Operation.Execute operation) {
+Map<UUID, CachedPlan> compiled = new LinkedHashMap<>();
+for (byte[] encoded : operation.plans()) {
+ValueCosts.chargeValue(encoded, 3);
+compiled.put(ShardPlan.computeId(encoded), compilePlan(encoded));
+}
+return compiled;
+}
+
+private static CachedPlan compilePlan(byte[] encoded) {
+return new CachedPlan(new CompiledPlan(ShardPlan.decode(encoded)), encoded.length);
+}
+
+private @Nullable List<CompiledPlan> listPlans(Operation.Execute operation, Map<UUID, CachedPlan> attached) {
         List<CompiledPlan> resolved = new ArrayList<>(operation.calls().size());
         for (Operation.Call call : operation.calls()) {
             CachedPlan cached = attached.getOrDefault(call.planId(), plans.get(call.planId()));
@@ -48,7 +79,7 @@ final class PlanCache {
             added.put(
                     planId,
                     plans.computeIfAbsent(
-                            planId, _ -> new CachedPlan(new CompiledPlan(ShardPlan.decode(encoded)), encoded.length)));
+                            planId, _ -> compilePlan(encoded)));
         }
         return added;
     }

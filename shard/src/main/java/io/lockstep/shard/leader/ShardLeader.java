@@ -1,5 +1,7 @@
 package io.lockstep.shard.leader;
 
+import org.jspecify.annotations.Nullable;
+import io.lockstep.runtime.work.Computation;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.Request;
@@ -59,8 +61,12 @@ public final class ShardLeader {
             return;
         }
         ActiveRequest request = new ActiveRequest(message, sender, client);
-        List<CompiledPlan> plans;
-        try {
+        if (message.operation() instanceof Operation.Execute execute && PlanCache.hasLargePlans(execute)) {
+compilePlansOffLoop(request, client, execute);
+return;
+}
+List<CompiledPlan> plans;
+try {
             plans = message.operation() instanceof Operation.Execute execute
                     ? services.plans.resolve(execute)
                     : List.of();
@@ -68,9 +74,30 @@ public final class ShardLeader {
             respond(request, ShardResult.ofError(state.shardId(), e.error()));
             return;
         }
-        if (plans == null) {
-            client.forget(message.sequence());
-            services.endpoint.send(sender, new ShardMessage.UnknownPlan(state.shardId(), message.sequence()));
+        startRequest(request, client, plans);
+}
+
+public void onCancelRequest(ShardMessage.CancelRequest message) {
+log.costlyRequests().onCancelRequest(message);
+}
+
+private void compilePlansOffLoop(ActiveRequest request, ResponseCache.ClientRequests client, Operation.Execute execute) {
+var _ = Computation.start(services.loop, () -> PlanCache.compilePlans(execute), compiled -> {
+if (!log.isClosed()) {
+startRequest(request, client, services.plans.resolve(execute, compiled));
+}
+}, failure -> {
+if (!log.isClosed() && !answerFromHistory(request)) {
+respond(request, ShardResult.ofError(state.shardId(), SqlException.convertFailure(failure, "cannot compile a plan")));
+}
+});
+}
+
+private void startRequest(ActiveRequest request, ResponseCache.ClientRequests client, @Nullable List<CompiledPlan> plans) {
+Request message = request.message;
+if (plans == null) {
+client.forget(message.sequence());
+services.endpoint.send(request.sender, new ShardMessage.UnknownPlan(state.shardId(), message.sequence()));
         } else if (!answerFromHistory(request) && admit(request)) {
             dispatch(request, plans);
         }
@@ -149,7 +176,7 @@ public final class ShardLeader {
         log.advanceCatalog(find.catalogVersion());
         List<ByteKey> keys = find.storageKeys().stream().map(ByteKey::new).toList();
         boolean[] exists = new boolean[keys.size()];
-        log.read(false, source -> testExistence(source, keys, exists), () -> {
+        log.read(request, false, source -> testExistence(source, keys, exists), () -> {
             List<Object[]> rows = new ArrayList<>();
             for (int index = 0; index < exists.length; index++) {
                 rows.add(new Object[] {
@@ -188,7 +215,8 @@ public final class ShardLeader {
             request.admitted = false;
             addActiveRequestBytes(-request.sizeBytes);
         }
-        request.rememberResult(result);
+        log.costlyRequests().cancel(request);
+request.rememberResult(result);
         services.endpoint.send(request.sender, new ShardMessage.Response(term, request.message.sequence(), result));
     }
 

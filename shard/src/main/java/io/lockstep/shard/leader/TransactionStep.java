@@ -124,9 +124,9 @@ final class TransactionStep {
             execution.setMemoryAllowance(Math.min(
                     context.services.getMaxWriteSetHeapBytes(),
                     transaction.writeSet.estimateHeapBytes() + LargeExecution.computeUnreservedBytes(request)));
-            context.log.read(
+            context.log.read(request,
                     request.isLarge() || transaction.writeSet.hasOpenStatement(),
-                    execution::run,
+                    execution,
                     () -> onFirstRunEnded(execution));
         } else {
             finish(execution, ShardResult.STALE_PLAN);
@@ -137,8 +137,7 @@ final class TransactionStep {
         if (LargeExecution.isRequired(execution, transaction.writeSet)) {
             new LargeExecution(
                             context.services,
-                            context.log,
-                            transaction.writeSet,
+                            context.log, request, transaction.writeSet,
                             execution,
                             operation.mode() == Mode.COMMIT,
                             this::isAborted,

@@ -25,7 +25,7 @@ public interface Evaluator {
                 : evaluateHoldingBytes(Values.estimateValueBytes(heldValue), row, context);
     }
 
-    private @Nullable Object evaluateHoldingBytes(long heldBytes, Object[] row, EvaluationContext context) {
+    default @Nullable Object evaluateHoldingBytes(long heldBytes, Object[] row, EvaluationContext context) {
         WorkMeter meter = WorkMeter.getCurrent();
         long previousBytes = meter.getAllocatedBytes();
         meter.setAllocatedBytes(previousBytes + heldBytes);
