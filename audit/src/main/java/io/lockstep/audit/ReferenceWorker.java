@@ -1,10 +1,10 @@
 package io.lockstep.audit;
 
-import io.lockstep.protocol.shard.ScanMemory;
 import com.google.common.primitives.Ints;
 import io.lockstep.protocol.audit.AuditJob;
 import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.shard.ScanMemory;
 import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.SampledRow;
@@ -198,7 +198,8 @@ final class ReferenceWorker {
                             job.cut(),
                             PortableContext.NONE,
                             shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
-                            choosePrefetch(job), ScanMemory.createUnshared(context.loop()))
+                            choosePrefetch(job),
+                            ScanMemory.createUnshared(context.loop()))
                     .openScan(query);
         }
         int exchangeIndex = DistributedPlan.getExchangeIndex(query.scan());

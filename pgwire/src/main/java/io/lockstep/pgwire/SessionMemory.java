@@ -40,11 +40,11 @@ public final class SessionMemory {
     }
 
     /** Returns whether {@code byteCount} more would fill half of the pool, in which case buffers should be flushed. */
-public boolean isScarce(long byteCount) {
-return pool.getReservedBytes() + byteCount > pool.getCapacityBytes() / 2;
-}
+    public boolean isScarce(long byteCount) {
+        return pool.getReservedBytes() + byteCount > pool.getCapacityBytes() / 2;
+    }
 
-/** Reserves {@code byteCount}, or throws 53200. */
+    /** Reserves {@code byteCount}, or throws 53200. */
     public void reserve(long byteCount, String purpose) {
         if (!tryReserve(byteCount)) {
             throw createExhaustedError(byteCount, purpose);

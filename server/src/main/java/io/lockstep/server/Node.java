@@ -20,7 +20,6 @@ import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
 import java.io.IOException;
@@ -33,24 +32,28 @@ public final class Node {
     private final NodeRuntime runtime;
     private final StateStoreFactory stores;
     private final NodeConfig config;
+    private final NodeMemory memory;
     private final ShardLanes shardLanes;
     private volatile @Nullable ControllerHost controller;
     private volatile @Nullable Gateway gateway;
     private volatile @Nullable CrashLoopGuard crashLoopGuard;
     private volatile boolean isShuttingDown;
 
-    private Node(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config) throws IOException {
+    private Node(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config, NodeMemory memory)
+            throws IOException {
         this.runtime = runtime;
         this.stores = stores;
         this.config = config;
+        this.memory = memory;
         this.shardLanes = new ShardLanes(runtime, config.descriptor().shardLaneCount(), config.replication());
     }
 
     /**
      * Recovers from disk and starts joining the cluster. Call it before the loops run.
      */
-    public static Node start(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config) throws IOException {
-        Node node = new Node(runtime, stores, config);
+    static Node start(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config, NodeMemory memory)
+            throws IOException {
+        Node node = new Node(runtime, stores, config, memory);
         ClusterBootstrap bootstrap = new ClusterBootstrap(
                 config.seedIds(),
                 config.initialNodeCount(),
@@ -61,6 +64,11 @@ public final class Node {
         ControllerHost.start(
                 runtime, node.shardLanes.replicationHosts(), bootstrap, config.descriptor(), node::startRoles);
         return node;
+    }
+
+    /** Starts a node whose runtime has memory pools of its own, as a simulated one does. */
+    public static Node start(NodeRuntime runtime, StateStoreFactory stores, NodeConfig config) throws IOException {
+        return start(runtime, stores, config, new NodeMemory(config.memory(), runtime.metrics()));
     }
 
     /** Returns the acceptor of client connections, once this node has joined the cluster. Thread-safe. */
@@ -106,7 +114,7 @@ public final class Node {
                     stores,
                     cluster,
                     reporter,
-                    createPool(MemoryPlan.Pool.WRITE_SETS),
+                    memory.createPool(MemoryPlan.Pool.WRITE_SETS),
                     config.memory().getBudget(Role.SHARD));
         }
         var guard = new CrashLoopGuard(runtime, cluster, joined::listProgress);
@@ -124,9 +132,10 @@ public final class Node {
                 lane -> new RoutingViewClient(runtime, lane, cluster, views),
                 lane -> new ShardClient(runtime, lane, cluster, shardLanes::getVoterTerm),
                 new GatewayMemory(
-                        createPool(MemoryPlan.Pool.QUERY_OPERATORS),
-                        createPool(MemoryPlan.Pool.QUERY_SCAN_PAGES), createPool(MemoryPlan.Pool.WIDE_ROWS),
-                        createPool(MemoryPlan.Pool.SESSIONS)),
+                        memory.createPool(MemoryPlan.Pool.QUERY_OPERATORS),
+                        memory.createPool(MemoryPlan.Pool.QUERY_SCAN_PAGES),
+                        memory.createPool(MemoryPlan.Pool.WIDE_ROWS),
+                        memory.createPool(MemoryPlan.Pool.SESSIONS)),
                 config.tuning());
         controller = joined;
     }
@@ -135,15 +144,11 @@ public final class Node {
         return new ProjectorMemory(
                 config.memory().getBudget(Role.PROJECTOR),
                 new InputMemory(
-                        createPool(MemoryPlan.Pool.PROJECTOR_ENTRIES),
-                        createPool(MemoryPlan.Pool.PROJECTOR_CUTS),
-                        createPool(MemoryPlan.Pool.PROJECTOR_SPILLED_PAGES),
-                        createPool(MemoryPlan.Pool.PROJECTOR_SCAN_PAGES),
-                        createPool(MemoryPlan.Pool.PROJECTOR_WIDE_SCAN_PAGES)));
-    }
-
-    private MemoryPool createPool(MemoryPlan.Pool pool) {
-        return config.memory().createPool(pool).registerMetrics(runtime.metrics());
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_ENTRIES),
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_CUTS),
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_SPILLED_PAGES),
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_SCAN_PAGES),
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_WIDE_SCAN_PAGES)));
     }
 
     private LocalViews startViews(ClusterView cluster, StatusReporter reporter, ReplicaAdmission admission) {

@@ -54,18 +54,13 @@ public final class NodeProcess {
             Thread.ofPlatform().name("sql-warm-up").daemon().start(Analyzer::warmUp);
             Thread.ofPlatform().name("heap-pages").daemon().start(HeapPages::populate);
             PrometheusMeterRegistry metrics = createMetrics(directory);
+            NodeMemory memory = new NodeMemory(config.memory().shares(), metrics);
             SystemRuntime runtime = new SystemRuntime(
                     config.peers(),
                     config.loopCount(),
                     claimed.disk(),
-                    config.memory()
-                            .shares()
-                            .createPool(MemoryPlan.Pool.COMPUTATIONS)
-                            .registerMetrics(metrics),
-                    config.memory()
-                            .shares()
-                            .createPool(MemoryPlan.Pool.LARGE_ARRAYS)
-                            .registerMetrics(metrics),
+                    memory.createPool(MemoryPlan.Pool.COMPUTATIONS),
+                    memory.createPool(MemoryPlan.Pool.LARGE_ARRAYS),
                     metrics);
             config.seeds().forEach(runtime.network()::setPeerAddress);
             // If java.library.path lacks this platform's library, RocksDB unpacks it: by default into a new temporary
@@ -75,7 +70,8 @@ public final class NodeProcess {
                     runtime,
                     new RocksStateStoreFactory(
                             directory.resolve("stores"), config.memory().stateStoreBytes()),
-                    config.node().withShardLaneCount(claimed.shardLaneCount()));
+                    config.node().withShardLaneCount(claimed.shardLaneCount()),
+                    memory);
             runtime.start();
             runtime.listenForPeers(config.listen().peer());
             HttpService.start(

@@ -121,8 +121,9 @@ public final class ShardHost implements AutoCloseable {
                                         .send(
                                                 sender,
                                                 new LeaderStatus(request.shardId(), ReplicatedGroup.NO_LEADER, 0)));
-            case ShardMessage.CancelRequest request -> findReplica(request.shardId()).ifPresent(replica -> replica.onCancelRequest(request));
-case LeaderQuery(int shardId) ->
+            case ShardMessage.CancelRequest request ->
+                findReplica(request.shardId()).ifPresent(replica -> replica.onCancelRequest(request));
+            case LeaderQuery(int shardId) ->
                 findReplica(shardId).ifPresent(replica -> replica.sendLeaderStatus(sender));
             case ScanRequest request ->
                 findReplica(request.shardId())

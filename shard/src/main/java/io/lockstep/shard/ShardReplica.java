@@ -1,12 +1,12 @@
 package io.lockstep.shard;
 
-import io.lockstep.protocol.shard.ShardMessage;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.replication.LogEntry;
@@ -99,12 +99,12 @@ final class ShardReplica implements StateMachine {
     }
 
     void onCancelRequest(ShardMessage.CancelRequest message) {
-if (leader != null) {
-leader.onCancelRequest(message);
-}
-}
+        if (leader != null) {
+            leader.onCancelRequest(message);
+        }
+    }
 
-void sendLeaderStatus(Address client) {
+    void sendLeaderStatus(Address client) {
         boolean notReady = leader == null && group.leaderId() == context.nodeId();
         context.endpoint()
                 .send(

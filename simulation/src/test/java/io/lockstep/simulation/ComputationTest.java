@@ -27,6 +27,12 @@ class ComputationTest {
 
     record SlowRequest() implements Message {}
 
+    private static final class CostlyClass {
+        static {
+            WorkMeter.chargeWork(2 * WorkMeter.BUDGET_UNITS);
+        }
+    }
+
     @Test
     void aBudgetInterruptsOnlyTheWorkInsideIt() {
         WorkMeter meter = WorkMeter.getCurrent();
@@ -41,6 +47,11 @@ class ComputationTest {
             meter.endBudget(previousLimit);
         }
         WorkMeter.chargeWork(2 * WorkMeter.BUDGET_UNITS);
+    }
+
+    @Test
+    void aStaticInitializerIsNeverInterrupted() {
+        assertThat(WorkMeter.tryWithinBudget(CostlyClass::new)).isNotNull();
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.protocol.shard.ScanMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.shard.ScanMemory;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.TableScans;
 import io.lockstep.runtime.TuningConfig;
@@ -176,7 +176,8 @@ final class ClusterScans implements ScanProvider {
                 requireNonNull(cut),
                 PortableContext.capture(context, context.parameters(), true),
                 _ -> true,
-                TableScans.Prefetch.forCluster(lane.resources().tuning()), new ScanMemory(lane.resources().memory().scanPages(), context.getWideRowMemory()));
+                TableScans.Prefetch.forCluster(lane.resources().tuning()),
+                new ScanMemory(lane.resources().memory().scanPages(), context.getWideRowMemory()));
     }
 
     private boolean hasLockedRows(ScanQuery query) {

@@ -3,6 +3,7 @@ package io.lockstep.gateway.query;
 import com.google.common.base.Splitter;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.settings.Setting;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -19,7 +20,24 @@ import org.jspecify.annotations.Nullable;
 public final class InformationFunctions {
     private InformationFunctions() {}
 
+    /** Calls a function. It may run in a computation, so the work on large arguments does not happen on the loop. */
     public static @Nullable Object call(Session session, String name, Object[] arguments) {
+        return switch (name) {
+            case "lockstep.shard_of" -> (long) session.lane().shards().shardOf(KeyCodec.encodeValue(arguments[0]));
+            case "has_table_privilege", "has_schema_privilege", "has_database_privilege" ->
+                hasPrivilege(session, name, arguments);
+            default ->
+                SystemCatalog.hasFunction(name)
+                        ? new SystemCatalog(getCatalog(session)).callFunction(name, arguments)
+                        : WorkMeter.callOnLoop(() -> readSession(session, name, arguments));
+        };
+    }
+
+    private static Catalog getCatalog(Session session) {
+        return WorkMeter.callOnLoop(session.transaction()::getCatalog);
+    }
+
+    private static @Nullable Object readSession(Session session, String name, Object[] arguments) {
         return switch (name) {
             case "version" -> "PostgreSQL " + session.settings().get(Setting.SERVER_VERSION) + " (Lockstep)";
             case "current_database", "current_catalog" -> Session.DATABASE_NAME;
@@ -36,21 +54,13 @@ public final class InformationFunctions {
             case "pg_is_in_recovery" -> false;
             case "pg_postmaster_start_time" ->
                 DateTimes.fromUnixMicros(session.lane().resources().startTimeMicros());
-            case "lockstep.shard_of" -> (long) session.lane().shards().shardOf(KeyCodec.encodeValue(arguments[0]));
-            case "has_table_privilege", "has_schema_privilege", "has_database_privilege" ->
-                hasPrivilege(session, name, arguments);
-            default -> {
-                if (!SystemCatalog.hasFunction(name)) {
-                    throw SqlException.unsupported("function " + name);
-                }
-                yield new SystemCatalog(session.transaction().getCatalog()).callFunction(name, arguments);
-            }
+            default -> throw SqlException.unsupported("function " + name);
         };
     }
 
     /** {@code arguments} are an optional user, an object, and a list of alternative privileges. */
     private static boolean hasPrivilege(Session session, String function, Object[] arguments) {
-        Catalog catalog = session.transaction().getCatalog();
+        Catalog catalog = getCatalog(session);
         User user = arguments.length == 3 ? catalog.findUser((String) arguments[0]) : null;
         if (arguments.length == 3 && user == null) {
             throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + arguments[0] + "\" does not exist");
@@ -62,7 +72,11 @@ public final class InformationFunctions {
                 .trimResults()
                 .splitToStream((String) arguments[arguments.length - 1])
                 .map(InformationFunctions::parsePrivilege)
-                .anyMatch(user == null ? session::hasPrivilege : user.privilege()::includes);
+                .distinct()
+                .anyMatch(
+                        user == null
+                                ? privilege -> WorkMeter.callOnLoop(() -> session.hasPrivilege(privilege))
+                                : user.privilege()::includes);
     }
 
     private static Privilege parsePrivilege(String name) {

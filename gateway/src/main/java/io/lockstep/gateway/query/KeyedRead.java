@@ -124,7 +124,9 @@ final class KeyedRead {
             return transaction.flush().thenApply(_ -> Lists.transform(calls, ShardCall::getResult));
         }
         transaction.isolation().recordReadWithoutLock();
-        return session.callShardCancellably(callback -> session.lane().shards().read(key.bytes(), List.copyOf(statements), session.createStatementOptions(), callback))
+        return session.callShardCancellably(callback -> session.lane()
+                        .shards()
+                        .read(key.bytes(), List.copyOf(statements), session.createStatementOptions(), callback))
                 .thenApply(ShardResult::statements);
     }
 }

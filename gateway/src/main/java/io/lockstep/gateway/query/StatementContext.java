@@ -108,16 +108,16 @@ public final class StatementContext implements EvaluationContext {
 
     @Override
     public @Nullable Object callSessionFunction(String name, Object[] arguments) {
-        return WorkMeter.callOnLoop(() -> callOnSession(name, arguments));
+        SideEffectFunctions.Implementation function = SideEffectFunctions.find(name);
+        return function == null
+                ? InformationFunctions.call(session, name, arguments)
+                : WorkMeter.callOnLoop(() -> callOrReplay(function, name, arguments));
     }
 
-    private @Nullable Object callOnSession(String name, Object[] arguments) {
+    private @Nullable Object callOrReplay(
+            SideEffectFunctions.Implementation function, String name, Object[] arguments) {
         // The function may be set_config.
         timeZone = null;
-        SideEffectFunctions.Implementation function = SideEffectFunctions.find(name);
-        if (function == null) {
-            return InformationFunctions.call(session, name, arguments);
-        }
         if (calls == null) {
             calls = new ArrayList<>();
         }

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.session;
 
-import java.util.concurrent.CompletableFuture;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
@@ -9,6 +8,7 @@ import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.sql.SqlError;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +52,9 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
 
     private void commit(ShardStatement statement, Consumer<ShardResult> callback) {
         CompletableFuture<Void> reply = new CompletableFuture<>();
-var _ = session.cancellation().addListener(reply, transaction::cancelEvaluation);
-transaction.commit(List.of(statement), session.createStatementOptions(), result -> {
-reply.complete(null);
+        var _ = session.cancellation().addListener(reply, transaction::cancelEvaluation);
+        transaction.commit(List.of(statement), session.createStatementOptions(), result -> {
+            reply.complete(null);
             if (waitReporter != null) {
                 waitReporter.cancel();
             }

@@ -245,20 +245,22 @@ public final class Session {
     /** Sends a request that writes nothing, and adds the position that it observed to the token. */
     public CompletableFuture<ShardResult> callShard(Consumer<Consumer<ShardResult>> request) {
         return callShardCancellably(callback -> {
-request.accept(callback);
-return Cancellable.NONE;
-});
-}
-
-/** Like {@link #callShard}, for a request that a cancellation of the statement also stops on the shard. */
-public CompletableFuture<ShardResult> callShardCancellably(Function<Consumer<ShardResult>, Cancellable> request) {
-return cancellation.<ShardResult>start(outcome -> request.apply(outcome::complete)).thenApply(result -> {
-            token.addResult(result);
-            if (result.error() != null) {
-                throw new SqlException(result.error());
-            }
-            return result;
+            request.accept(callback);
+            return Cancellable.NONE;
         });
+    }
+
+    /** Like {@link #callShard}, for a request that a cancellation of the statement also stops on the shard. */
+    public CompletableFuture<ShardResult> callShardCancellably(Function<Consumer<ShardResult>, Cancellable> request) {
+        return cancellation
+                .<ShardResult>start(outcome -> request.apply(outcome::complete))
+                .thenApply(result -> {
+                    token.addResult(result);
+                    if (result.error() != null) {
+                        throw new SqlException(result.error());
+                    }
+                    return result;
+                });
     }
 
     public StatementOptions createStatementOptions() {

@@ -296,13 +296,13 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
             replies = sendConcurrently(targets, commits);
         }
         // A commit in flight may still succeed, so a cancellation only ends lock waits and costly
-// expressions, and the replies decide.
+        // expressions, and the replies decide.
         return session.cancellation()
                 .addListener(replies, () -> {
                     for (Participant participant : targets) {
                         participant.transaction.cancelEvaluation();
-if (!participant.isLocked) {
-participant.transaction.rollback();
+                        if (!participant.isLocked) {
+                            participant.transaction.rollback();
                         }
                     }
                 })

@@ -64,7 +64,11 @@ final class CompiledStatement {
         this.requiredPrivilege = getRequiredPrivilege(bound.command());
         Command.Query queryCommand = findQuery(bound.command());
         this.query = queryCommand == null ? null : new PreparedQuery(catalog, queryCommand.plan());
-        this.pageRead = query != null && bound.command() instanceof Command.Query ? query.createPageRead() : null;
+        // A page read chooses its index on the loop, which takes too long for a statement of this size.
+        boolean isLarge = WorkMeter.getCurrent().isInComputation()
+                && WorkMeter.getCurrent().getTotalUnits() > WorkMeter.BLOCKING_BUDGET_UNITS;
+        this.pageRead =
+                query != null && !isLarge && bound.command() instanceof Command.Query ? query.createPageRead() : null;
         if (WorkMeter.getCurrent().isInComputation() && findWrite(bound.command()) != null) {
             // The first use would be on the loop.
             var _ = getWrite();

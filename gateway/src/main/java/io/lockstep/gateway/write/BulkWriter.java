@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class BulkWriter {
 
     private static final int MAX_QUEUED_BATCHES = 64;
-private static final long MIN_PENDING_LIMIT_BYTES = 12 << 20;
+    private static final long MIN_PENDING_LIMIT_BYTES = 12 << 20;
     private static final long MIN_FLUSH_BYTES = 512 << 10;
-private static final int MAX_ATTEMPT_COUNT = 100;
+    private static final int MAX_ATTEMPT_COUNT = 100;
     private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
     private record Batch(int shardId, ParameterBatch rows) {}
@@ -46,11 +46,11 @@ private static final int MAX_ATTEMPT_COUNT = 100;
     private final BitSet busyShards = new BitSet();
     private final BatchWindow window;
     private final long maxRunBytes;
-private final long maxPendingBytes;
+    private final long maxPendingBytes;
     private ShardPlan plan;
     private long catalogVersion;
     private long committedRowCount;
-private long pendingBytes;
+    private long pendingBytes;
     private @Nullable SqlError error;
     private CompletableFuture<Void> nextReply = new CompletableFuture<>();
 
@@ -64,8 +64,12 @@ private long pendingBytes;
         this.openBatches = new ParameterBatch[metadata.shardCount()];
         this.window = new BatchWindow(
                 metadata.listShardHostIds().size() / metadata.settings().replicationFactor());
-        this.maxPendingBytes = Math.max(MIN_PENDING_LIMIT_BYTES, 2L * (MAX_QUEUED_BATCHES + openBatches.length) * session.lane().resources().tuning().bulkBatchBytes());
-this.plan = write.shardPlan();
+        this.maxPendingBytes = Math.max(
+                MIN_PENDING_LIMIT_BYTES,
+                2L
+                        * (MAX_QUEUED_BATCHES + openBatches.length)
+                        * session.lane().resources().tuning().bulkBatchBytes());
+        this.plan = write.shardPlan();
         this.catalogVersion = write.catalogVersion();
     }
 
@@ -84,21 +88,26 @@ this.plan = write.shardPlan();
         sealBatch(shardId);
         ParameterBatch nextBatch = new ParameterBatch();
         openBatches[shardId] = nextBatch;
-return addToBatch(nextBatch, shardKey, row).thenCompose(_ -> awaitRepliesWhile(() -> queue.size() >= MAX_QUEUED_BATCHES));
-}
+        return addToBatch(nextBatch, shardKey, row)
+                .thenCompose(_ -> awaitRepliesWhile(() -> queue.size() >= MAX_QUEUED_BATCHES));
+    }
 
-/** Returns the size of the rows that have been added and not answered. */
-long pendingBytes() {
-return pendingBytes;
-}
+    /** Returns the size of the rows that have been added and not answered. */
+    long pendingBytes() {
+        return pendingBytes;
+    }
 
-/** Waits for all pending rows if they are wide, or if the node is short of memory. */
-private CompletableFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, Object[] row) {
-long previousBytes = batch.sizeBytes();
-batch.add(shardKey, row);
-pendingBytes += batch.sizeBytes() - previousBytes;
-return pendingBytes > maxPendingBytes || (pendingBytes > MIN_FLUSH_BYTES && session.connection().memory().isScarce(batch.sizeBytes())) ? finish() : Futures.DONE;
-}
+    /** Waits for all pending rows if they are wide, or if the node is short of memory. */
+    private CompletableFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, Object[] row) {
+        long previousBytes = batch.sizeBytes();
+        batch.add(shardKey, row);
+        pendingBytes += batch.sizeBytes() - previousBytes;
+        return pendingBytes > maxPendingBytes
+                        || (pendingBytes > MIN_FLUSH_BYTES
+                                && session.connection().memory().isScarce(batch.sizeBytes()))
+                ? finish()
+                : Futures.DONE;
+    }
 
     CompletableFuture<Void> finish() {
         IntStream.range(0, openBatches.length).forEach(this::sealBatch);
@@ -190,7 +199,7 @@ return pendingBytes > maxPendingBytes || (pendingBytes > MIN_FLUSH_BYTES && sess
             error = PartialCommits.chooseError(error, failure);
         }
         busyShards.clear(batch.shardId);
-pendingBytes -= batch.rows.sizeBytes();
+        pendingBytes -= batch.rows.sizeBytes();
         sendQueuedBatches();
         CompletableFuture<Void> reply = nextReply;
         nextReply = new CompletableFuture<>();

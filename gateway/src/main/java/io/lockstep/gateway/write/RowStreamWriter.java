@@ -125,7 +125,9 @@ final class RowStreamWriter {
     }
 
     private CompletableFuture<Void> routeRow(Object[] allParameters, ByteKey shardKey, OptionalLong conflictKeyHash) {
-        memory.resize(bufferedBytes + (bulkWriter == null ? 0 : bulkWriter.pendingBytes()) + (upsertKeys == null ? 0 : upsertKeys.estimateBytes()));
+        memory.resize(bufferedBytes
+                + (bulkWriter == null ? 0 : bulkWriter.pendingBytes())
+                + (upsertKeys == null ? 0 : upsertKeys.estimateBytes()));
         if (upsertKeys != null && upsertKeys.addKey(conflictKeyHash)) {
             if (bulkWriter != null || upsertKeys.isDuplicateAlwaysError()) {
                 throw new SqlException(WritePlan.OnConflict.DUPLICATE_ROW);

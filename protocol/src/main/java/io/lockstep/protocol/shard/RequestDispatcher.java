@@ -1,6 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.runtime.Cancellable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +11,7 @@ import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.protocol.shard.ShardMessage.Response;
 import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
@@ -65,7 +65,8 @@ final class RequestDispatcher {
     }
 
     /** Sends a request. Cancelling it stops costly expressions, and {@code callback} still gets the outcome. */
-Cancellable submit(int shardId, Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
+    Cancellable submit(
+            int shardId, Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
         if (clientId == 0) {
             clientId = loop.random().nextLong();
         }
@@ -75,8 +76,8 @@ Cancellable submit(int shardId, Operation operation, List<ShardStatement> statem
             routes.put(shardId, route);
         }
         PendingRequest request = route.add(operation, statements, callback);
-scheduleTick();
-return request;
+        scheduleTick();
+        return request;
     }
 
     /** Returns the id that the requests carry. The first request assigns it. */
@@ -120,7 +121,7 @@ return request;
         final Consumer<ShardResult> callback;
         int sendCount;
         long retransmitNanos;
-boolean isCancelled;
+        boolean isCancelled;
 
         PendingRequest(
                 long sequence,
@@ -135,12 +136,12 @@ boolean isCancelled;
             this.operation = operation;
             this.statements = List.copyOf(statements);
             this.callback = callback;
-}
+        }
 
-@Override
-public void cancel() {
-isCancelled = true;
-}
+        @Override
+        public void cancel() {
+            isCancelled = true;
+        }
     }
 
     /** The leader of one shard and the requests that await its answer. */
@@ -172,9 +173,9 @@ isCancelled = true;
             if (leaderAddress == null) {
                 queryLeader(now);
             } else {
-send(request, now);
-}
-return request;
+                send(request, now);
+            }
+            return request;
         }
 
         private void queryLeader(long now) {
@@ -274,23 +275,23 @@ return request;
                 queryLeader(now);
             }
             if (leaderAddress != null && oldestAgeNanos >= TICK_NANOS) {
-sendCancellations(leaderAddress);
-}
-if (oldestAgeNanos >= RETRANSMIT_NANOS) {
+                sendCancellations(leaderAddress);
+            }
+            if (oldestAgeNanos >= RETRANSMIT_NANOS) {
                 List.copyOf(pending.values()).forEach(request -> retransmitOrFail(request, now));
             }
         }
 
         /** They are repeated, because one may be lost, or arrive before the evaluation starts. */
-private void sendCancellations(Address leader) {
-for (PendingRequest request : pending.values()) {
-if (request.isCancelled) {
-endpoint.send(leader, new ShardMessage.CancelRequest(shardId, clientId, request.sequence));
-}
-}
-}
+        private void sendCancellations(Address leader) {
+            for (PendingRequest request : pending.values()) {
+                if (request.isCancelled) {
+                    endpoint.send(leader, new ShardMessage.CancelRequest(shardId, clientId, request.sequence));
+                }
+            }
+        }
 
-private void retransmitOrFail(PendingRequest request, long now) {
+        private void retransmitOrFail(PendingRequest request, long now) {
             if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS
                     || now - request.createdNanos > computeTimeoutNanos(request.operation)) {
                 pending.remove(request.sequence);

@@ -1,8 +1,8 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.runtime.Cancellable;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.Operation.Mode;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.storage.KeyCodec;
@@ -76,7 +76,8 @@ public final class ShardClient {
         return dispatcher.clientId();
     }
 
-    Cancellable submit(Mode mode,
+    Cancellable submit(
+            Mode mode,
             long transactionId,
             int keptStatementCount,
             List<byte[]> shardKeys,

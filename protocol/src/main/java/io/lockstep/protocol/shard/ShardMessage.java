@@ -41,9 +41,9 @@ public sealed interface ShardMessage extends Message {
     record Keepalive() implements ShardMessage {}
 
     /** Stops the costly expressions of a request, if it is evaluating any. The request is still answered. */
-record CancelRequest(int shardId, long clientId, long sequence) implements ShardMessage {}
+    record CancelRequest(int shardId, long clientId, long sequence) implements ShardMessage {}
 
-/** Asks the client to send the request again with its plans. */
+    /** Asks the client to send the request again with its plans. */
     record UnknownPlan(int shardId, long sequence) implements ShardMessage {}
 
     /**
@@ -51,7 +51,7 @@ record CancelRequest(int shardId, long clientId, long sequence) implements Shard
      * {@code (term, index)}.
      *
      * @param maxBytes the page ends after about this many bytes of stored rows
-     * @param fragment what to compute from the rows, or null to return them as they are stored
+     * @param fragment the encoded {@link ScanFragment} to compute from the rows, or null to return them as they are stored
      * @param maxRowBytes the page ends before a wider stored row, and fails with 53200 if that would be its first
      */
     record ScanRequest(
@@ -63,7 +63,7 @@ record CancelRequest(int shardId, long clientId, long sequence) implements Shard
             byte[] toKey,
             int maxBytes,
             Access access,
-            @Nullable ScanFragment fragment,
+            byte @Nullable [] fragment,
             int maxRowBytes)
             implements ShardMessage {
         public static final int SMALL_PAGE_BYTES = 16 << 10;
@@ -77,7 +77,7 @@ record CancelRequest(int shardId, long clientId, long sequence) implements Shard
                 byte[] toKey,
                 int maxBytes,
                 Access access,
-                @Nullable ScanFragment fragment) {
+                byte @Nullable [] fragment) {
             this(shardId, term, index, storageId, fromKey, toKey, maxBytes, access, fragment, Integer.MAX_VALUE);
         }
 

@@ -1,12 +1,12 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.runtime.Cancellable;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation.Mode;
+import io.lockstep.runtime.Cancellable;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -34,7 +34,7 @@ public final class ShardTransaction {
     private long blockersReceivedNanos;
     private int statementCount;
     private Cancellable request = Cancellable.NONE;
-private boolean sent;
+    private boolean sent;
     private boolean lockAcquired;
     private boolean leased;
     private boolean finished;
@@ -98,11 +98,11 @@ private boolean sent;
     }
 
     /** Makes the running request fail with 57014 if it is evaluating costly expressions. */
-public void cancelEvaluation() {
-request.cancel();
-}
+    public void cancelEvaluation() {
+        request.cancel();
+    }
 
-/** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
+    /** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
     public void rollback() {
         if (sent && !finished) {
             client.submit(shardId, new Operation.Rollback(transactionId), _ -> {});
@@ -114,7 +114,8 @@ request.cancel();
             Mode mode, List<ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
         checkState(!finished, "transaction %s has finished", transactionId);
         sent = true;
-        request = client.submit(mode, transactionId, lockAcquired ? statementCount : -1, shardKeys, statements, options, result -> {
+        request = client.submit(
+                mode, transactionId, lockAcquired ? statementCount : -1, shardKeys, statements, options, result -> {
                     if (result.blockers() != null && !finished && waitListener.onLockWait()) {
                         blockers = result.blockers();
                         blockersReceivedNanos = client.loop().nowNanos();
@@ -132,8 +133,8 @@ request.cancel();
 
     private void recordResult(Mode mode, ShardResult result) {
         request = Cancellable.NONE;
-blockers = List.of();
-statementCount += result.statements().size();
+        blockers = List.of();
+        statementCount += result.statements().size();
         lockAcquired |= result.error() == null || !result.statements().isEmpty();
         if (mode == Mode.COMMIT && result.error() == null) {
             finish();

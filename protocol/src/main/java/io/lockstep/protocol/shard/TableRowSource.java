@@ -1,16 +1,15 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.sql.executor.WideRowMemory;
-import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.sql.SqlError;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.PageRequestSlot;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.executor.WideRowMemory;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.KeyRangeEvaluator;
@@ -31,14 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableRowSource implements RowSource {
     private static final int PAGE_GROWTH_FACTOR = 8;
+    private static final int MAX_SMALL_FRAGMENT_BYTES = 64 << 10;
     private static final int SMALL_PAGES_PER_FULL_PAGE = 8;
     private static final int MAX_NARROW_ROW_BYTES = 128 << 10;
 
     private final TableScans scans;
-private final MemoryReservation pageMemory;
+    private final MemoryReservation pageMemory;
     private final long storageId;
     private final ScanRequest.Access access;
-    private final @Nullable ScanFragment fragment;
+    private final byte @Nullable [] fragment;
     private final PackedRows.RowDecoder<Object[]> decoder;
     private final long rowLimitPerRange;
     private final ArrayDeque<Cursor> idleCursors = new ArrayDeque<>();
@@ -53,7 +53,7 @@ private final MemoryReservation pageMemory;
     /** Whether a page that may have a wide row is requested or buffered. */
     private boolean hasWidePage;
 
-private boolean isClosed;
+    private boolean isClosed;
 
     private record BufferedPage(byte[] packedRows, int slotCount, boolean isWide) {}
 
@@ -64,17 +64,20 @@ private boolean isClosed;
             @Nullable ScanFragment fragment,
             PackedRows.RowDecoder<Object[]> decoder) {
         this.scans = scans;
-this.pageMemory = scans.memory().pages().createReservation();
+        this.pageMemory = scans.memory().pages().createReservation();
         this.storageId = table.storageId();
         this.access = path.hasWholeKeys()
                 ? ScanRequest.Access.ONE_KEY
                 : path.isBackward() ? ScanRequest.Access.BACKWARD : ScanRequest.Access.FORWARD;
-        this.fragment = fragment;
+        this.fragment = fragment == null ? null : fragment.encode();
         this.decoder = decoder;
         this.rowLimitPerRange = fragment != null && fragment.reduction() instanceof ScanFragment.FirstRows first
                 ? first.rowLimit()
                 : Long.MAX_VALUE;
-        this.freeSlotCount = scans.prefetch().pageCount() * SMALL_PAGES_PER_FULL_PAGE;
+        // Each request carries the fragment, and each shard decodes its own copy.
+        this.freeSlotCount = this.fragment != null && this.fragment.length > MAX_SMALL_FRAGMENT_BYTES
+                ? 1
+                : scans.prefetch().pageCount() * SMALL_PAGES_PER_FULL_PAGE;
         int shardCount = scans.cut().shardCount();
         for (KeyRange range : new KeyRangeEvaluator(path).evaluate(scans.context())) {
             IntStream shardIds = range.partitionKey() == null
@@ -97,8 +100,8 @@ this.pageMemory = scans.memory().pages().createReservation();
         idleCursors.clear();
         idleWideCursors.clear();
         pages.clear();
-pageMemory.release();
-isClosed = true;
+        pageMemory.release();
+        isClosed = true;
     }
 
     private void deliverPage() {
@@ -108,12 +111,14 @@ isClosed = true;
         BufferedPage page = pages.poll();
         freeSlotCount += page == null ? 0 : page.slotCount();
         pageMemory.shrink(page == null || page.isWide() ? 0 : page.packedRows().length);
-hasWidePage &= page == null || !page.isWide();
+        hasWidePage &= page == null || !page.isWide();
         if (!hasWidePage && !idleWideCursors.isEmpty()) {
             hasWidePage = true;
             idleWideCursors.removeFirst().requestWidePage();
         }
-        while (!idleCursors.isEmpty() && freeSlotCount > 0 && idleCursors.getFirst().tryReservePage()) {
+        while (!idleCursors.isEmpty()
+                && freeSlotCount > 0
+                && idleCursors.getFirst().tryReservePage()) {
             idleCursors.removeFirst().requestPage();
         }
         boolean isLast = pages.isEmpty() && activeCursors.isEmpty();
@@ -132,8 +137,8 @@ hasWidePage &= page == null || !page.isWide();
                 Math.min(ScanRequest.SMALL_PAGE_BYTES, scans.prefetch().pageBytes());
         private long rowCount;
         private boolean isWide;
-private int maxRowBytes = MAX_NARROW_ROW_BYTES;
-private Cancellable call = Cancellable.NONE;
+        private int maxRowBytes = MAX_NARROW_ROW_BYTES;
+        private Cancellable call = Cancellable.NONE;
 
         Cursor(int shardId, KeyRange range) {
             this.shardId = shardId;
@@ -142,34 +147,37 @@ private Cancellable call = Cancellable.NONE;
         }
 
         /** Reserves the next page. If the pool is full, a scan without any page still gets a small one. */
-boolean tryReservePage() {
-if (pageMemory.tryGrow(pageBytes)) {
-return true;
-}
-if (!activeCursors.isEmpty() || !pages.isEmpty()) {
-return false;
-}
-pageBytes = Math.min(pageBytes, MAX_NARROW_ROW_BYTES);
-pageMemory.forceGrow(pageBytes);
-return true;
-}
+        boolean tryReservePage() {
+            if (pageMemory.tryGrow(pageBytes)) {
+                return true;
+            }
+            if (!activeCursors.isEmpty() || !pages.isEmpty()) {
+                return false;
+            }
+            pageBytes = Math.min(pageBytes, MAX_NARROW_ROW_BYTES);
+            pageMemory.forceGrow(pageBytes);
+            return true;
+        }
 
-void requestWidePage() {
-activeCursors.add(this);
-pageMemory.forceGrow(pageBytes);
-WideRowMemory wideRows = scans.memory().wideRows();
-if (wideRows.tryAdmitRow(maxRowBytes)) {
-requestPage();
-return;
-}
-wideRows.awaitAdmission(maxRowBytes, () -> {
-if (!isClosed) {
-requestPage();
-}
-}, request::fail);
-}
+        void requestWidePage() {
+            activeCursors.add(this);
+            pageMemory.forceGrow(pageBytes);
+            WideRowMemory wideRows = scans.memory().wideRows();
+            if (wideRows.tryAdmitRow(maxRowBytes)) {
+                requestPage();
+                return;
+            }
+            wideRows.awaitAdmission(
+                    maxRowBytes,
+                    () -> {
+                        if (!isClosed) {
+                            requestPage();
+                        }
+                    },
+                    request::fail);
+        }
 
-void requestPage() {
+        void requestPage() {
             Cut cut = scans.cut();
             var message = new ScanRequest(
                     shardId,
@@ -185,20 +193,21 @@ void requestPage() {
             freeSlotCount -= slotCount;
             activeCursors.add(this);
             call = scans.scanner()
-                    .fetchPage(message.withMaxRowBytes(maxRowBytes),
+                    .fetchPage(
+                            message.withMaxRowBytes(maxRowBytes),
                             page -> onPage(page, slotCount),
                             failure -> onFailure(failure, slotCount));
         }
 
         private void onFailure(ShardMessage.ScanFailure failure, int slotCount) {
-if (failure.refusedRowBytes() == 0 || !scans.prefetch().allowsWideRows()) {
-request.fail(failure.error());
-return;
-}
-isWide = true;
-// The margin saves a round trip for each slightly wider row.
-maxRowBytes = failure.refusedRowBytes() + MAX_NARROW_ROW_BYTES;
-pageMemory.shrink(pageBytes);
+            if (failure.refusedRowBytes() == 0 || !scans.prefetch().allowsWideRows()) {
+                request.fail(failure.error());
+                return;
+            }
+            isWide = true;
+            // The margin saves a round trip for each slightly wider row.
+            maxRowBytes = failure.refusedRowBytes() + MAX_NARROW_ROW_BYTES;
+            pageMemory.shrink(pageBytes);
             activeCursors.remove(this);
             idleWideCursors.add(this);
             freeSlotCount += slotCount;
@@ -208,8 +217,8 @@ pageMemory.shrink(pageBytes);
         private void onPage(ScanPage page, int slotCount) {
             activeCursors.remove(this);
             pageMemory.shrink(pageBytes);
-pageMemory.forceGrow(isWide ? 0 : page.packedRows().length);
-pages.add(new BufferedPage(page.packedRows(), slotCount, isWide));
+            pageMemory.forceGrow(isWide ? 0 : page.packedRows().length);
+            pages.add(new BufferedPage(page.packedRows(), slotCount, isWide));
             rowCount += page.rowCount();
             if (page.nextKey() != null && rowCount < rowLimitPerRange) {
                 if (access == ScanRequest.Access.BACKWARD) {

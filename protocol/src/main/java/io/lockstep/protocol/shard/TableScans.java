@@ -28,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  * @param shardFilter accepts the ids of the shards to read
  */
 public record TableScans(
-        ShardScanner scanner, Cut cut, PortableContext context, IntPredicate shardFilter, Prefetch prefetch, ScanMemory memory) {
+        ShardScanner scanner,
+        Cut cut,
+        PortableContext context,
+        IntPredicate shardFilter,
+        Prefetch prefetch,
+        ScanMemory memory) {
     /** Beyond this limit, the first rows of each page are most of its rows. */
     private static final int MAX_TOP_ROWS = 2048;
 

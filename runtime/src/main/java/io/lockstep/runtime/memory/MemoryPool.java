@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named budget in bytes. It only counts: its users allocate the memory themselves. An empty pool grants a request of
@@ -23,6 +25,8 @@ public final class MemoryPool {
     private final String name;
     private final long capacityBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
+    private final @Nullable MemoryPool parent;
+    private final List<MemoryPool> children = new CopyOnWriteArrayList<>();
 
     /** In arrival order, and guarded by itself. */
     private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
@@ -30,9 +34,24 @@ public final class MemoryPool {
     private volatile int waiterCount;
 
     public MemoryPool(String name, long capacityBytes) {
+        this(name, capacityBytes, null);
+    }
+
+    private MemoryPool(String name, long capacityBytes, @Nullable MemoryPool parent) {
         checkArgument(capacityBytes >= 0, "capacityBytes of pool %s is %s", name, capacityBytes);
         this.name = name;
         this.capacityBytes = capacityBytes;
+        this.parent = parent;
+    }
+
+    /**
+     * Returns a pool whose reservations also count in this one. While this one is full, the child grants a request only
+     * if it uses at most an eighth of its own capacity, so no child can starve another.
+     */
+    public MemoryPool createChild(String childName, long childCapacityBytes) {
+        MemoryPool child = new MemoryPool(childName, childCapacityBytes, this);
+        children.add(child);
+        return child;
     }
 
     /** Exports the capacity, the reserved bytes and the number of waiting requests, and returns this pool. */
@@ -84,14 +103,18 @@ public final class MemoryPool {
     public void forceReserve(long byteCount) {
         checkByteCount(byteCount);
         reservedBytes.addAndGet(byteCount);
+        countInParent(byteCount);
     }
 
     public void release(long byteCount) {
         checkByteCount(byteCount);
         long remainingBytes = reservedBytes.addAndGet(-byteCount);
         checkState(remainingBytes >= 0, "pool %s released %s bytes more than it reserved", name, -remainingBytes);
-        if (waiterCount > 0) {
+        if (parent == null) {
             grantWaiters();
+        } else {
+            parent.release(byteCount);
+            parent.children.forEach(MemoryPool::grantWaiters);
         }
     }
 
@@ -125,13 +148,26 @@ public final class MemoryPool {
             if (currentBytes > 0 && byteCount > capacityBytes - currentBytes) {
                 return false;
             }
+            if (parent != null && currentBytes > capacityBytes / 8 && byteCount > parent.getAvailableBytes()) {
+                return false;
+            }
             if (reservedBytes.compareAndSet(currentBytes, currentBytes + byteCount)) {
+                countInParent(byteCount);
                 return true;
             }
         }
     }
 
+    private void countInParent(long byteCount) {
+        if (parent != null) {
+            parent.forceReserve(byteCount);
+        }
+    }
+
     private void grantWaiters() {
+        if (waiterCount == 0) {
+            return;
+        }
         List<Waiter> granted = new ArrayList<>();
         synchronized (waiters) {
             while (!waiters.isEmpty() && tryAdd(waiters.getFirst().byteCount)) {

@@ -109,7 +109,7 @@ public final class Computation<T> implements Cancellable {
         if (!memory.tryGrow(Math.clamp(MIN_GROWTH_BYTES, missingBytes, maxGrowthBytes))) {
             // Doubling bounds the repeated work by a constant factor.
             requiredBytes = Math.min(Math.max(totalBytes, 2 * memory.getReservedBytes()), pool.getCapacityBytes());
-            throw new WorkInterruption();
+            WorkInterruption.throwUnlessInitializingClass();
         }
     }
 
@@ -153,7 +153,7 @@ public final class Computation<T> implements Cancellable {
 
     private void throwIfCancelled() {
         if (isCancelled) {
-            throw new WorkInterruption();
+            WorkInterruption.throwUnlessInitializingClass();
         }
     }
 }

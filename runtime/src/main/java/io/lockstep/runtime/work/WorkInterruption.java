@@ -6,7 +6,15 @@ package io.lockstep.runtime.work;
  */
 @SuppressWarnings("serial") // Never serialized.
 public final class WorkInterruption extends Error {
-    public WorkInterruption() {
+    private WorkInterruption() {
         super(null, null, false, false);
+    }
+
+    /** An error that escapes a static initializer would leave its class unusable for the rest of the process. */
+    static void throwUnlessInitializingClass() {
+        if (StackWalker.getInstance()
+                .walk(frames -> frames.noneMatch(frame -> frame.getMethodName().equals("<clinit>")))) {
+            throw new WorkInterruption();
+        }
     }
 }

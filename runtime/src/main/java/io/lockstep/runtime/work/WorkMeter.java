@@ -183,7 +183,7 @@ public final class WorkMeter {
         if (unitCount <= limitUnits - totalUnits) {
             totalUnits += unitCount;
         } else if (computation == null) {
-            throw new WorkInterruption();
+            WorkInterruption.throwUnlessInitializingClass();
         } else {
             totalUnits += unitCount;
             limitUnits = totalUnits + BUDGET_UNITS;

@@ -55,6 +55,19 @@ class MemoryPoolTest {
     }
 
     @Test
+    void aChildWaitsForItsSiblingsUnlessItIsNearlyEmpty() {
+        MemoryPool first = pool.createChild("first", 80);
+        MemoryPool second = pool.createChild("second", 80);
+        first.forceReserve(80);
+        assertThat(second.tryReserve(30)).isTrue();
+        second.reserveWhenAvailable(10, tasks::add, granted::add);
+        assertThat(listGrantedBytes()).isEmpty();
+        first.release(20);
+        assertThat(listGrantedBytes()).containsExactly(10L);
+        assertThat(pool.getReservedBytes()).isEqualTo(100);
+    }
+
+    @Test
     void concurrentRequestsAllFinishWithinTheCapacity() {
         var peakBytes = new LongAccumulator(Math::max, 0);
         IntStream.range(0, 20_000).parallel().forEach(index -> {

@@ -1,11 +1,11 @@
 package io.lockstep.shard.execution;
 
-import io.lockstep.runtime.memory.MemoryLimitException;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.runtime.memory.MemoryLimitException;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -78,7 +78,7 @@ public final class Execution implements RowTask {
      *     case run it again on another source or with more memory
      */
     @Override
-public boolean run(RowReader source) {
+    public boolean run(RowReader source) {
         truncate(0);
         writeSet.startRequest();
         resultBytes = 0;
@@ -113,12 +113,12 @@ public boolean run(RowReader source) {
     }
 
     @Override
-public void abort(SqlError cause) {
-failAt(results.size(), cause);
-isFinished = true;
-}
+    public void abort(SqlError cause) {
+        failAt(results.size(), cause);
+        isFinished = true;
+    }
 
-/** Undoes the request's statements from {@code statementIndex} on, and makes that one fail with {@code cause}. */
+    /** Undoes the request's statements from {@code statementIndex} on, and makes that one fail with {@code cause}. */
     public void failAt(int statementIndex, SqlError cause) {
         truncate(statementIndex);
         error = cause;

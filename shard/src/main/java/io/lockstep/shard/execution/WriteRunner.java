@@ -1,7 +1,5 @@
 package io.lockstep.shard.execution;
 
-import io.lockstep.sql.type.ValueCosts;
-import io.lockstep.sql.type.Values;
 import com.google.common.collect.ObjectArrays;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.sql.SqlException;
@@ -10,6 +8,8 @@ import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.plan.WritePlan.Assignment;
 import io.lockstep.sql.plan.WritePlan.OnConflict;
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRows;
 import java.util.List;
@@ -34,13 +34,17 @@ final class WriteRunner implements CompiledPlan.Runner {
 
         Object[] apply(Object[] row, Object[] input, StatementContext context) {
             Object[] result = row.clone();
-long heldBytes = 0;
+            long heldBytes = 0;
             for (int index = 0; index < columns.length; index++) {
-                result[columns[index]] = heldBytes == 0 ? values[index].evaluate(input, context) : values[index].evaluateHoldingBytes(heldBytes, input, context);
-heldBytes += ValueCosts.isSmall(result[columns[index]]) ? 0 : Values.estimateValueBytes(result[columns[index]]);
-}
-ValueCosts.reserveRowMemory(heldBytes);
-return result;
+                result[columns[index]] = heldBytes == 0
+                        ? values[index].evaluate(input, context)
+                        : values[index].evaluateHoldingBytes(heldBytes, input, context);
+                heldBytes += ValueCosts.isSmall(result[columns[index]])
+                        ? 0
+                        : Values.estimateValueBytes(result[columns[index]]);
+            }
+            ValueCosts.reserveRowMemory(heldBytes);
+            return result;
         }
     }
 

@@ -21,7 +21,7 @@ final class LargeExecution {
     private final LeaderServices services;
     private final LeaderLog log;
     private final ActiveRequest request;
-private final WriteSet writeSet;
+    private final WriteSet writeSet;
     private final Execution execution;
     private final boolean commits;
     private final BooleanSupplier isAborted;
@@ -29,14 +29,16 @@ private final WriteSet writeSet;
 
     LargeExecution(
             LeaderServices services,
-            LeaderLog log, ActiveRequest request, WriteSet writeSet,
+            LeaderLog log,
+            ActiveRequest request,
+            WriteSet writeSet,
             Execution execution,
             boolean commits,
             BooleanSupplier isAborted,
             Runnable onFinished) {
         this.services = services;
         this.log = log;
-this.request = request;
+        this.request = request;
         this.writeSet = writeSet;
         this.execution = execution;
         this.commits = commits;

@@ -1,12 +1,11 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.runtime.work.WorkMeter;
-import io.lockstep.shard.execution.RowTask;
-import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
-import io.lockstep.shard.execution.RowReader;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.shard.execution.RowTask;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.RequestRecord;
@@ -14,7 +13,6 @@ import io.lockstep.storage.StorageException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /**
  * One period of leadership over a shard's log: proposes entries, reads the state that they lead to, and holds each
@@ -32,7 +30,7 @@ final class LeaderLog {
     private final ReplicatedGroup group;
     private final AppliedState state;
     private final LeaderRows rows;
-private final CostlyRequests costlyRequests;
+    private final CostlyRequests costlyRequests;
     private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
     private final Queue<Waiter> readWaiters = new ArrayDeque<>();
     private final Queue<LargeProposal> largeProposals = new ArrayDeque<>();
@@ -41,7 +39,7 @@ private final CostlyRequests costlyRequests;
 
     LeaderLog(LeaderServices services, ReplicatedGroup group, AppliedState state) {
         this.services = services;
-this.costlyRequests = new CostlyRequests(services);
+        this.costlyRequests = new CostlyRequests(services);
         this.group = group;
         this.state = state;
         this.rows = new LeaderRows(services, state);
@@ -95,65 +93,66 @@ this.costlyRequests = new CostlyRequests(services);
 
     /**
      * Runs {@code task} on the loop, or on another thread if it is {@code large}, would block or exceeds the work budget.
- * Then runs {@code onFinished} on the loop.
- */
-void read(ActiveRequest request, boolean large, RowTask task, Runnable onFinished) {
-services.readBudget.startRequest();
-if (!large && readOnLoop(task)) {
-onFinished.run();
-return;
-}
-readOffLoop(request, task, () -> {
-if (!closed) {
-onFinished.run();
-}
-});
-}
+     * Then runs {@code onFinished} on the loop.
+     */
+    void read(ActiveRequest request, boolean large, RowTask task, Runnable onFinished) {
+        services.readBudget.startRequest();
+        if (!large && readOnLoop(task)) {
+            onFinished.run();
+            return;
+        }
+        readOffLoop(request, task, () -> {
+            if (!closed) {
+                onFinished.run();
+            }
+        });
+    }
 
-/** Runs {@code task} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
-void readOffLoop(ActiveRequest request, RowTask task, Runnable onFinished) {
-LeaderRows.Frozen frozen = rows.freeze();
-services.offLoopCounter.increment();
-services.offLoopRequestCount++;
-services.store.statementReads().submit(() -> tryRunAndClose(task, frozen), isWithinBudget -> {
-services.offLoopRequestCount--;
-if (isWithinBudget) {
-onFinished.run();
-return;
-}
-costlyRequests.run(request, task, frozen, () -> {
-frozen.close();
-onFinished.run();
-});
-});
-}
+    /** Runs {@code task} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
+    void readOffLoop(ActiveRequest request, RowTask task, Runnable onFinished) {
+        LeaderRows.Frozen frozen = rows.freeze();
+        services.offLoopCounter.increment();
+        services.offLoopRequestCount++;
+        services.store.statementReads().submit(() -> tryRunAndClose(task, frozen), isWithinBudget -> {
+            services.offLoopRequestCount--;
+            if (isWithinBudget) {
+                onFinished.run();
+                return;
+            }
+            costlyRequests.run(request, task, frozen, () -> {
+                frozen.close();
+                onFinished.run();
+            });
+        });
+    }
 
-CostlyRequests costlyRequests() {
-return costlyRequests;
-}
+    CostlyRequests costlyRequests() {
+        return costlyRequests;
+    }
 
-/** Returns false, and leaves {@code frozen} open, if the task exceeds the work budget of a blocking thread. */
-private static boolean tryRunAndClose(RowTask task, LeaderRows.Frozen frozen) {
-boolean isWithinBudget = WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, () -> task.run(frozen)) != null;
-if (isWithinBudget) {
-frozen.close();
-}
-return isWithinBudget;
-}
+    /** Returns false, and leaves {@code frozen} open, if the task exceeds the work budget of a blocking thread. */
+    private static boolean tryRunAndClose(RowTask task, LeaderRows.Frozen frozen) {
+        boolean isWithinBudget =
+                WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, () -> task.run(frozen)) != null;
+        if (isWithinBudget) {
+            frozen.close();
+        }
+        return isWithinBudget;
+    }
 
-private boolean readOnLoop(RowTask task) {
-WorkMeter meter = WorkMeter.getCurrent();
-long previousLimit = meter.startBudget();
-try {
-return task.run(rows);
-} catch (WorkInterruption _) {
-return false;
+    private boolean readOnLoop(RowTask task) {
+        WorkMeter meter = WorkMeter.getCurrent();
+        long previousLimit = meter.startBudget();
+        try {
+            return task.run(rows);
+        } catch (WorkInterruption _) {
+            return false;
         } catch (StorageException e) {
             services.store.haltOnFailure(e);
             throw e;
-} finally {
-meter.endBudget(previousLimit);
-}
+        } finally {
+            meter.endBudget(previousLimit);
+        }
     }
 
     void onWritten() {
@@ -190,7 +189,7 @@ meter.endBudget(previousLimit);
 
     void close() {
         closed = true;
-costlyRequests.close();
+        costlyRequests.close();
         largeProposals.forEach(proposal -> services.writeSets.release(proposal.heapBytes()));
         largeProposals.clear();
     }

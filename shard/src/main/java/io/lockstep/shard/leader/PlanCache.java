@@ -1,13 +1,13 @@
 package io.lockstep.shard.leader;
 
-import java.util.LinkedHashMap;
-import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.shard.execution.CompiledPlan;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,7 +21,7 @@ final class PlanCache {
 
     private static final int MAX_SMALL_PLAN_BYTES = 32 << 10;
 
-record CachedPlan(CompiledPlan plan, int encodedBytes) {}
+    record CachedPlan(CompiledPlan plan, int encodedBytes) {}
 
     private final LruCache<UUID, CachedPlan> plans;
 
@@ -34,33 +34,35 @@ record CachedPlan(CompiledPlan plan, int encodedBytes) {}
     List<CompiledPlan> resolve(Operation.Execute operation) {
         // The plans of one request may together exceed the cache.
         return listPlans(operation, operation.plans().isEmpty() ? Map.of() : addPlans(operation.plans()));
-}
+    }
 
-/** Like {@link #resolve(Operation.Execute)}, with the result of {@link #compilePlans}. */
-@Nullable List<CompiledPlan> resolve(Operation.Execute operation, Map<UUID, CachedPlan> attached) {
-attached.forEach(plans::put);
-return listPlans(operation, attached);
-}
+    /** Like {@link #resolve(Operation.Execute)}, with the result of {@link #compilePlans}. */
+    @Nullable
+    List<CompiledPlan> resolve(Operation.Execute operation, Map<UUID, CachedPlan> attached) {
+        attached.forEach(plans::put);
+        return listPlans(operation, attached);
+    }
 
-/** Returns whether compiling the attached plans takes too long for an event loop. */
-static boolean hasLargePlans(Operation.Execute operation) {
-return !operation.plans().isEmpty() && operation.plans().stream().mapToLong(plan -> plan.length).sum() > MAX_SMALL_PLAN_BYTES;
-}
+    /** Returns whether compiling the attached plans takes too long for an event loop. */
+    static boolean hasLargePlans(Operation.Execute operation) {
+        return !operation.plans().isEmpty()
+                && operation.plans().stream().mapToLong(plan -> plan.length).sum() > MAX_SMALL_PLAN_BYTES;
+    }
 
-static Map<UUID, CachedPlan> compilePlans(Operation.Execute operation) {
-Map<UUID, CachedPlan> compiled = new LinkedHashMap<>();
-for (byte[] encoded : operation.plans()) {
-ValueCosts.chargeValue(encoded, 3);
-compiled.put(ShardPlan.computeId(encoded), compilePlan(encoded));
-}
-return compiled;
-}
+    static Map<UUID, CachedPlan> compilePlans(Operation.Execute operation) {
+        Map<UUID, CachedPlan> compiled = new LinkedHashMap<>();
+        for (byte[] encoded : operation.plans()) {
+            ValueCosts.chargeValue(encoded, 3);
+            compiled.put(ShardPlan.computeId(encoded), compilePlan(encoded));
+        }
+        return compiled;
+    }
 
-private static CachedPlan compilePlan(byte[] encoded) {
-return new CachedPlan(new CompiledPlan(ShardPlan.decode(encoded)), encoded.length);
-}
+    private static CachedPlan compilePlan(byte[] encoded) {
+        return new CachedPlan(new CompiledPlan(ShardPlan.decode(encoded)), encoded.length);
+    }
 
-private @Nullable List<CompiledPlan> listPlans(Operation.Execute operation, Map<UUID, CachedPlan> attached) {
+    private @Nullable List<CompiledPlan> listPlans(Operation.Execute operation, Map<UUID, CachedPlan> attached) {
         List<CompiledPlan> resolved = new ArrayList<>(operation.calls().size());
         for (Operation.Call call : operation.calls()) {
             CachedPlan cached = attached.getOrDefault(call.planId(), plans.get(call.planId()));
@@ -76,10 +78,7 @@ private @Nullable List<CompiledPlan> listPlans(Operation.Execute operation, Map<
         Map<UUID, CachedPlan> added = new HashMap<>();
         for (byte[] encoded : encodedPlans) {
             UUID planId = ShardPlan.computeId(encoded);
-            added.put(
-                    planId,
-                    plans.computeIfAbsent(
-                            planId, _ -> compilePlan(encoded)));
+            added.put(planId, plans.computeIfAbsent(planId, _ -> compilePlan(encoded)));
         }
         return added;
     }

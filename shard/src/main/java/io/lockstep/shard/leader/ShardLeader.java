@@ -1,7 +1,5 @@
 package io.lockstep.shard.leader;
 
-import org.jspecify.annotations.Nullable;
-import io.lockstep.runtime.work.Computation;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.Request;
@@ -9,6 +7,7 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.work.Computation;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.RowReader;
 import io.lockstep.shard.execution.WouldBlockException;
@@ -20,6 +19,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Deduplicates, admits, dispatches and answers the requests for one shard during one period of leadership. */
 public final class ShardLeader {
@@ -62,11 +62,11 @@ public final class ShardLeader {
         }
         ActiveRequest request = new ActiveRequest(message, sender, client);
         if (message.operation() instanceof Operation.Execute execute && PlanCache.hasLargePlans(execute)) {
-compilePlansOffLoop(request, client, execute);
-return;
-}
-List<CompiledPlan> plans;
-try {
+            compilePlansOffLoop(request, client, execute);
+            return;
+        }
+        List<CompiledPlan> plans;
+        try {
             plans = message.operation() instanceof Operation.Execute execute
                     ? services.plans.resolve(execute)
                     : List.of();
@@ -75,29 +75,39 @@ try {
             return;
         }
         startRequest(request, client, plans);
-}
+    }
 
-public void onCancelRequest(ShardMessage.CancelRequest message) {
-log.costlyRequests().onCancelRequest(message);
-}
+    public void onCancelRequest(ShardMessage.CancelRequest message) {
+        log.costlyRequests().onCancelRequest(message);
+    }
 
-private void compilePlansOffLoop(ActiveRequest request, ResponseCache.ClientRequests client, Operation.Execute execute) {
-var _ = Computation.start(services.loop, () -> PlanCache.compilePlans(execute), compiled -> {
-if (!log.isClosed()) {
-startRequest(request, client, services.plans.resolve(execute, compiled));
-}
-}, failure -> {
-if (!log.isClosed() && !answerFromHistory(request)) {
-respond(request, ShardResult.ofError(state.shardId(), SqlException.convertFailure(failure, "cannot compile a plan")));
-}
-});
-}
+    private void compilePlansOffLoop(
+            ActiveRequest request, ResponseCache.ClientRequests client, Operation.Execute execute) {
+        var _ = Computation.start(
+                services.loop,
+                () -> PlanCache.compilePlans(execute),
+                compiled -> {
+                    if (!log.isClosed()) {
+                        startRequest(request, client, services.plans.resolve(execute, compiled));
+                    }
+                },
+                failure -> {
+                    if (!log.isClosed() && !answerFromHistory(request)) {
+                        respond(
+                                request,
+                                ShardResult.ofError(
+                                        state.shardId(),
+                                        SqlException.convertFailure(failure, "cannot compile a plan")));
+                    }
+                });
+    }
 
-private void startRequest(ActiveRequest request, ResponseCache.ClientRequests client, @Nullable List<CompiledPlan> plans) {
-Request message = request.message;
-if (plans == null) {
-client.forget(message.sequence());
-services.endpoint.send(request.sender, new ShardMessage.UnknownPlan(state.shardId(), message.sequence()));
+    private void startRequest(
+            ActiveRequest request, ResponseCache.ClientRequests client, @Nullable List<CompiledPlan> plans) {
+        Request message = request.message;
+        if (plans == null) {
+            client.forget(message.sequence());
+            services.endpoint.send(request.sender, new ShardMessage.UnknownPlan(state.shardId(), message.sequence()));
         } else if (!answerFromHistory(request) && admit(request)) {
             dispatch(request, plans);
         }
@@ -216,7 +226,7 @@ services.endpoint.send(request.sender, new ShardMessage.UnknownPlan(state.shardI
             addActiveRequestBytes(-request.sizeBytes);
         }
         log.costlyRequests().cancel(request);
-request.rememberResult(result);
+        request.rememberResult(result);
         services.endpoint.send(request.sender, new ShardMessage.Response(term, request.message.sequence(), result));
     }
 

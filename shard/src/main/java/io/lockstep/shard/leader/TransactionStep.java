@@ -124,7 +124,8 @@ final class TransactionStep {
             execution.setMemoryAllowance(Math.min(
                     context.services.getMaxWriteSetHeapBytes(),
                     transaction.writeSet.estimateHeapBytes() + LargeExecution.computeUnreservedBytes(request)));
-            context.log.read(request,
+            context.log.read(
+                    request,
                     request.isLarge() || transaction.writeSet.hasOpenStatement(),
                     execution,
                     () -> onFirstRunEnded(execution));
@@ -137,7 +138,9 @@ final class TransactionStep {
         if (LargeExecution.isRequired(execution, transaction.writeSet)) {
             new LargeExecution(
                             context.services,
-                            context.log, request, transaction.writeSet,
+                            context.log,
+                            request,
+                            transaction.writeSet,
                             execution,
                             operation.mode() == Mode.COMMIT,
                             this::isAborted,

@@ -13,6 +13,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.FragmentExecution;
+import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
@@ -78,7 +79,8 @@ final class PageReader implements StateSnapshot.ValueVisitor {
 
     private Message readRows() {
         try {
-            fragment = request.fragment() == null ? null : new FragmentExecution(request.fragment());
+            fragment =
+                    request.fragment() == null ? null : new FragmentExecution(ScanFragment.decode(request.fragment()));
             if (request.access() == ScanRequest.Access.ONE_KEY) {
                 readRow();
             } else {

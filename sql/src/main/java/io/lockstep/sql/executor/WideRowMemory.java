@@ -52,7 +52,9 @@ public final class WideRowMemory {
     /** Returns whether the execution may hold rows of {@code rowBytes}, and reserves their memory if it is free. */
     public boolean tryAdmitRow(long rowBytes) {
         // Text that was admitted in its stored form may take twice the space once it is decoded.
-return rowBytes <= MAX_NARROW_ROW_BYTES || tryResize(ROWS_PER_EXECUTION * rowBytes, true) || rowBytes * 4 / 3 <= reservation.getReservedBytes();
+        return rowBytes <= MAX_NARROW_ROW_BYTES
+                || tryResize(ROWS_PER_EXECUTION * rowBytes, true)
+                || rowBytes * 4 / 3 <= reservation.getReservedBytes();
     }
 
     /** Waits until {@link #tryAdmitRow} succeeds. It releases its memory first, so that executions cannot deadlock. */

@@ -185,6 +185,13 @@ final class TextFunctions {
     }
 
     private static List<String> splitText(String text, @Nullable String separator) {
+        if (text.length() > PART_LENGTH) {
+            // An array that cannot fit is refused before the collector has to copy millions of its elements.
+            WorkMeter.chargeTemporaryMemory(Values.estimateValueBytes("")
+                    * (separator == null
+                            ? text.length()
+                            : streamFieldStarts(text, separator).count()));
+        }
         List<String> fields = new ArrayList<>();
         int endIndex = 0;
         for (int startIndex = 0; endIndex < text.length(); ) {

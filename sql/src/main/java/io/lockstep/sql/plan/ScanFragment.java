@@ -1,10 +1,13 @@
 package io.lockstep.sql.plan;
 
+import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.PortableContext;
+import io.lockstep.sql.type.ValueCosts;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,8 @@ public record ScanFragment(
         Expression filter,
         Reduction reduction,
         PortableContext context) {
+    private static final Codec<ScanFragment> CODEC = Codec.of(ScanFragment.class);
+    private static final int DECODED_SIZE_FACTOR = 3;
 
     /** What a page returns for the rows that pass the filter. */
     public sealed interface Reduction {}
@@ -47,5 +52,35 @@ public record ScanFragment(
                 .map(TableColumn::missingValue)
                 .toArray();
         return new ScanFragment(missingValues, columns.stream().boxed().toList(), filter, reduction, context);
+    }
+
+    /** Decodes the result of {@link #encode}, and charges the work meter for it. */
+    public static ScanFragment decode(byte[] encoded) {
+        ValueCosts.chargeValue(encoded, DECODED_SIZE_FACTOR);
+        return CODEC.decode(encoded);
+    }
+
+    /** Encodes this fragment once for all its requests, without the parameters that it does not use. */
+    public byte[] encode() {
+        List<Expression> expressions = new ArrayList<>(List.of(filter));
+        if (reduction instanceof Groups groups) {
+            expressions.addAll(
+                    Plans.getExpressions(new Plan.Aggregate(Plans.SINGLE_ROW, groups.keys(), groups.aggregates())));
+        }
+        Object[] usedParameters = new Object[context.parameters().length];
+        expressions.forEach(expression -> Expressions.forEachNode(expression, node -> {
+            if (node instanceof Expression.Parameter parameter) {
+                usedParameters[parameter.index()] = context.getParameter(parameter.index());
+            } else if (node instanceof Expression.Literal literal) {
+                ValueCosts.chargeValue(literal.value(), 1);
+            }
+        }));
+        ValueCosts.chargeRow(usedParameters);
+        return CODEC.encode(new ScanFragment(
+                missingValues,
+                decodedColumns,
+                filter,
+                reduction,
+                new PortableContext(usedParameters, context.transactionTimestamp(), context.timeZoneId())));
     }
 }

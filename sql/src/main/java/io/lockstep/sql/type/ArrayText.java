@@ -34,6 +34,11 @@ final class ArrayText {
         if (body.trim().startsWith("{")) {
             throw SqlException.unsupported("a multidimensional array");
         }
+        if (body.indexOf('"') < 0) {
+            // Every comma then separates elements, so an array that cannot fit is refused before it is built.
+            WorkMeter.chargeTemporaryMemory(
+                    (long) getElementBytes(elementType) * CharMatcher.is(',').countIn(body));
+        }
         List<@Nullable Object> elements = new ArrayList<>();
         Matcher matcher = ELEMENT.matcher(body);
         boolean hasNext = !body.isBlank();

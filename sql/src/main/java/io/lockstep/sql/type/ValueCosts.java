@@ -110,16 +110,16 @@ public final class ValueCosts {
     }
 
     /** Ensures that a computation has the memory to encode a row of {@code byteCount} bytes. It charges no work. */
-public static void reserveRowMemory(long byteCount) {
-if (byteCount > 0) {
-WorkMeter meter = WorkMeter.getCurrent();
-long previousBytes = meter.getAllocatedBytes();
-meter.setAllocatedBytes(previousBytes + ROW_COPY_COUNT * byteCount);
-meter.setAllocatedBytes(previousBytes);
-}
-}
+    public static void reserveRowMemory(long byteCount) {
+        if (byteCount > 0) {
+            WorkMeter meter = WorkMeter.getCurrent();
+            long previousBytes = meter.getAllocatedBytes();
+            meter.setAllocatedBytes(previousBytes + ROW_COPY_COUNT * byteCount);
+            meter.setAllocatedBytes(previousBytes);
+        }
+    }
 
-/** Like {@link #chargeRow}, for a row of {@code byteCount} bytes that is about to be decoded. */
+    /** Like {@link #chargeRow}, for a row of {@code byteCount} bytes that is about to be decoded. */
     public static void chargeEncodedRow(int byteCount) {
         if (byteCount > MAX_SMALL_LENGTH) {
             WorkMeter.chargeWork((long) UNITS_PER_BYTE * byteCount);

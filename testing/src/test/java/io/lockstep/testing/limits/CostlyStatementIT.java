@@ -213,6 +213,7 @@ class CostlyStatementIT {
         List<String> statements = List.of(
                 "SELECT count(*) FROM item WHERE length(name) IN (" + joinNumbered("%d", ", ", 3 * count) + ")",
                 "SELECT count(*) FROM item WHERE id = 1 AND (" + joinNumbered("name = '%d'", " OR ", count) + ")",
+                "SELECT count(*) FROM item WHERE " + joinNumbered("name = '%d'", " OR ", count / 4),
                 "SELECT id FROM item_view WHERE id = 1 AND " + joinNumbered("name <> '%d'", " AND ", count),
                 "SELECT count(*) FROM (VALUES " + joinNumbered("(%d, 'a')", ", ", count) + ") AS rows",
                 "SELECT CASE id " + joinNumbered("WHEN %d THEN 1", " ", count) + " END FROM item",
