@@ -41,6 +41,8 @@ class CorruptStoreIT {
 
             cluster.startStoppedNodes();
             try (SqlSession session = new SqlSession(cluster.connect(2))) {
+                // A new cut needs a majority, so the transaction takes its cut first.
+                session.execute("BEGIN READ ONLY", "SELECT id FROM documents WHERE id = 1");
                 cluster.killNode(0);
                 cluster.killNode(1);
                 assertThat(session.query(CHECKSUM_QUERY))
