@@ -51,6 +51,10 @@ SELECT p.id, s.one FROM p LEFT JOIN (SELECT id, 1 AS one FROM o WHERE id > 2) s 
 SELECT p.id, o.id FROM p JOIN o ON o.id = p.price ORDER BY 1;
 SELECT p.id, t.* FROM p, unnest(p.tags) WITH ORDINALITY AS t (tag, n) ORDER BY 1, 3;
 SELECT id, unnest(tags) FROM p ORDER BY 1, 2;
+SELECT * FROM unnest('{1,2,3}'::int[], '{a,NULL}'::text[], NULL::date[]);
+SELECT p.id, t.* FROM p, unnest(p.tags, ARRAY[p.id]) WITH ORDINALITY AS t (tag, first_id, n) WHERE n < 3 ORDER BY 1, 4;
+SELECT count(*), sum(a - b) FROM unnest(ARRAY(SELECT generate_series(1, 100000)), ARRAY(SELECT generate_series(2, 90000))) t (a, b);
+SELECT * FROM unnest('{1}'::int[], 2);
 
 WITH t (n, i, j) AS (VALUES (1, interval '1 day', '1'::jsonb), (2, '24 hours', '1.0'), (3, '1 day', '2'), (4, '1 hour', '1'))
 SELECT a.n, b.n, a.j IN ('1.00', '5'), a.i IN (SELECT i FROM t WHERE n = 2), rank() OVER (ORDER BY a.i)

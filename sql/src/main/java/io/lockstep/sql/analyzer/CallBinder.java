@@ -55,12 +55,7 @@ final class CallBinder {
 
     /** Returns the value of a scalar function, or all rows of a set-returning function as an array. */
     Expression bindPlainCall(Term.Call call) {
-        if (call.isDistinct() || call.filter() != null || !call.order().isEmpty()) {
-            throw new SqlException(
-                    SqlState.WRONG_OBJECT_TYPE,
-                    "DISTINCT, ORDER BY or FILTER specified, but " + call.name() + " is not an aggregate function");
-        }
-        List<Expression> arguments = terms.bindAll(call.arguments());
+        List<Expression> arguments = bindPlainArguments(call);
         if (SetReturningFunctions.returnsArgumentElements(call.name())
                 && arguments.size() == 1
                 && arguments.getFirst().type().category() == 'A') {
@@ -71,6 +66,15 @@ final class CallBinder {
             analysis.addRepetition(result);
         }
         return result;
+    }
+
+    List<Expression> bindPlainArguments(Term.Call call) {
+        if (call.isDistinct() || call.filter() != null || !call.order().isEmpty()) {
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "DISTINCT, ORDER BY or FILTER specified, but " + call.name() + " is not an aggregate function");
+        }
+        return terms.bindAll(call.arguments());
     }
 
     private Expression bindAggregate(AggregateFunction function, Term.Call call) {

@@ -140,29 +140,36 @@ final class FromBinder {
             return createSource(analysis.getRelations().scanRelation(recordSet), function.alias(), call.name());
         }
         rejectLateralReference(input, call);
-        Expression value = new TermBinder(analysis, scope.withFields(input.fields()), "functions in FROM")
-                .getCalls()
-                .bindPlainCall(call);
-        Expression array = SetReturningFunctions.contains(call.name())
-                ? value
-                : analysis.getFactory().createArray(List.of(value));
+        TermBinder terms = new TermBinder(analysis, scope.withFields(input.fields()), "functions in FROM");
         String name = function.alias() == null
                 ? call.getUnqualifiedName()
                 : function.alias().name();
-        ResultColumn element = ResultColumn.of(
-                call.name().startsWith("jsonb_array_elements") ? "value" : name,
-                array.type().elementType());
+        BoundQuery elements = call.name().equals("unnest") && call.arguments().size() > 1
+                ? SetReturningFunctions.unnestSideBySide(
+                        analysis.getFactory(), input.plan(), terms.getCalls().bindPlainArguments(call))
+                : unnestResult(input.plan(), call, terms, name);
         List<ResultColumn> columns = function.hasOrdinality()
-                ? List.of(element, ResultColumn.of("ordinality", SqlType.BIGINT))
-                : List.of(element);
-        Source rows =
-                createSource(new BoundQuery(new Plan.Unnest(input.plan(), array), columns), function.alias(), name);
+                ? Stream.concat(elements.columns().stream(), Stream.of(ResultColumn.of("ordinality", SqlType.BIGINT)))
+                        .toList()
+                : elements.columns();
+        Source rows = createSource(new BoundQuery(elements.plan(), columns), function.alias(), name);
         List<Scope.Field> fields = placeAfter(rows, input);
         return new Source(
                 rows.plan(),
                 concat(
                         input.fields(),
                         fields.size() == 1 ? List.of(fields.getFirst().asWholeRow()) : fields));
+    }
+
+    private BoundQuery unnestResult(Plan input, Term.Call call, TermBinder terms, String columnName) {
+        Expression value = terms.getCalls().bindPlainCall(call);
+        Expression array = SetReturningFunctions.contains(call.name())
+                ? value
+                : analysis.getFactory().createArray(List.of(value));
+        ResultColumn element = ResultColumn.of(
+                call.name().startsWith("jsonb_array_elements") ? "value" : columnName,
+                array.type().elementType());
+        return new BoundQuery(new Plan.Unnest(input, array), List.of(element));
     }
 
     private Source bindJoin(FromItem.Joined join) {

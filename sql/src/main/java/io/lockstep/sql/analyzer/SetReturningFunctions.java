@@ -3,10 +3,16 @@ package io.lockstep.sql.analyzer;
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.sql.Identifiers;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionFactory;
+import io.lockstep.sql.plan.Plan;
+import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The functions that return a set. Each is evaluated as an array, which {@link Plan.Unnest} turns into rows. */
 final class SetReturningFunctions {
@@ -30,6 +36,43 @@ final class SetReturningFunctions {
 
     static boolean returnsArgumentElements(String name) {
         return name.equals("unnest") || isExpandArray(name);
+    }
+
+    /**
+     * Plans {@code unnest} of several arrays, which pads the shorter ones with nulls. The plan's rows have the columns of
+     * {@code input}, one element of each array and their position; the result's columns are the elements.
+     */
+    static BoundQuery unnestSideBySide(ExpressionFactory factory, Plan input, List<Expression> arrays) {
+        for (Expression array : arrays) {
+            if (!array.type().isArray()) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_FUNCTION, "function unnest(" + array.type() + ") does not exist");
+            }
+        }
+        List<Expression> outputs = new ArrayList<>(Plans.getColumnReferences(input));
+        Plan evaluated = new Plan.Project(
+                input, Stream.concat(outputs.stream(), arrays.stream()).toList());
+        List<Expression> arrayColumns = Plans.getColumnReferences(evaluated)
+                .subList(outputs.size(), evaluated.types().size());
+        Expression maxLength = factory.createCall(
+                "greatest",
+                arrayColumns.stream()
+                        .map(array -> factory.createCall("cardinality", List.of(array)))
+                        .toList());
+        Plan positions = new Plan.Unnest(
+                evaluated,
+                factory.createCall("generate_series", List.of(new Expression.Literal(1L, SqlType.INTEGER), maxLength)));
+
+        List<ResultColumn> columns = new ArrayList<>();
+        for (Expression array : arrayColumns) {
+            outputs.add(factory.createOperator(
+                    "[]",
+                    array,
+                    Plans.getColumnReferences(positions).get(evaluated.types().size())));
+            columns.add(ResultColumn.of("unnest", outputs.getLast().type()));
+        }
+        outputs.add(Plans.getColumnReferences(positions).getLast());
+        return new BoundQuery(new Plan.Project(positions, outputs), columns);
     }
 
     /** Returns the element {@code x} or the position {@code n} of a row of {@code _pg_expandarray}. */
