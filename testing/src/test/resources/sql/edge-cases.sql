@@ -76,3 +76,6 @@ CREATE TABLE exhausted (id int GENERATED ALWAYS AS IDENTITY (START 2147483647) P
 INSERT INTO exhausted DEFAULT VALUES;
 ALTER TABLE exhausted ALTER id TYPE bigint;
 INSERT INTO exhausted DEFAULT VALUES RETURNING id;
+SELECT '9999999.99'::smallint;
+SELECT '99.99'::smallint;
+SELECT '{"\\x00"}'::bytea[] || b FROM (VALUES ('\x01'::bytea)) v (b) GROUP BY '{"\\x00"}'::bytea[] || b;

@@ -4,7 +4,9 @@ import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import io.lockstep.sql.type.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,5 +88,28 @@ public record TableColumn(
 
     public TableColumn markDropped() {
         return new TableColumn(name, type, false, null, Identity.NONE, null, true, null);
+    }
+
+    /** Compares a bytea {@code missingValue} by content, so that a table equals its decoded copy. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TableColumn column && listComponents().equals(column.listComponents());
+    }
+
+    @Override
+    public int hashCode() {
+        return listComponents().hashCode();
+    }
+
+    private List<@Nullable Object> listComponents() {
+        return Arrays.asList(
+                name,
+                type,
+                isNotNull,
+                defaultValue,
+                identity,
+                Values.wrapForEquality(missingValue),
+                isDropped,
+                defaultSource);
     }
 }

@@ -2,7 +2,7 @@ package io.lockstep.sql.expression;
 
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.type.SqlType;
-import java.util.Arrays;
+import io.lockstep.sql.type.Values;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +21,12 @@ public sealed interface Expression {
         public boolean equals(@Nullable Object other) {
             return other instanceof Literal literal
                     && type.equals(literal.type)
-                    && Objects.deepEquals(value, literal.value);
+                    && Objects.equals(Values.wrapForEquality(value), Values.wrapForEquality(literal.value));
         }
 
         @Override
         public int hashCode() {
-            return Arrays.deepHashCode(new Object[] {value, type});
+            return Objects.hash(Values.wrapForEquality(value), type);
         }
     }
 

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The text format of the numeric types. */
 final class NumberText {
@@ -20,13 +21,20 @@ final class NumberText {
 
     static long parseInteger(String input, TypeKind kind) {
         String text = input.trim();
-        Long value = Longs.tryParse(text.startsWith("+") && !text.startsWith("+-") ? text.substring(1) : text);
-        if (value != null && Numerics.isInRange(value, kind)) {
+        Long value = tryParseInteger(text, kind);
+        if (value != null) {
             return value;
         }
-        throw INTEGER.matcher(text).matches()
+        // PostgreSQL meets an overflow before any character that follows the digits.
+        Matcher digits = INTEGER.matcher(text);
+        throw digits.lookingAt() && tryParseInteger(digits.group(), kind) == null
                 ? createRangeError(input, kind)
                 : TextFormat.createSyntaxError(input, kind);
+    }
+
+    private static @Nullable Long tryParseInteger(String text, TypeKind kind) {
+        Long value = Longs.tryParse(text.startsWith("+") && !text.startsWith("+-") ? text.substring(1) : text);
+        return value != null && Numerics.isInRange(value, kind) ? value : null;
     }
 
     static BigDecimal parseNumeric(String input) {

@@ -1,8 +1,10 @@
 package io.lockstep.sql.type;
 
+import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Spliterator;
@@ -44,6 +46,15 @@ public final class Values {
             case byte[] value -> Arrays.compareUnsigned(value, (byte[]) right);
             case List<?> value -> compareLists(value, (List<?>) right);
             default -> throw new IllegalArgumentException("not a SQL value: " + left.getClass());
+        };
+    }
+
+    /** Returns {@code value} in a form whose {@code equals} and {@code hashCode} use the content of a bytea, also in an array. */
+    public static @Nullable Object wrapForEquality(@Nullable Object value) {
+        return switch (value) {
+            case byte[] bytes -> ByteBuffer.wrap(bytes);
+            case List<?> elements -> elements instanceof Series ? elements : elements.stream().map(Values::wrapForEquality).toList();
+            case null, default -> value;
         };
     }
 

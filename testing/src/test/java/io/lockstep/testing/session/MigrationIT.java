@@ -63,6 +63,19 @@ class MigrationIT extends TwoSessionFixture {
     }
 
     @Test
+    void rollbackDropsAddedColumnsWithBinaryDefaults() throws Exception {
+        first.execute("CREATE TABLE files (id int PRIMARY KEY)", "INSERT INTO files VALUES (1)");
+        first.execute(
+                "BEGIN",
+                "ALTER TABLE files ADD content bytea DEFAULT 'a'",
+                "ALTER TABLE files ADD parts bytea[] DEFAULT '{a}'",
+                "SELECT * FROM files",
+                "ROLLBACK");
+
+        assertThat(first.query("SELECT * FROM files")).isEqualTo("1");
+    }
+
+    @Test
     void rollbackNeverRestoresAConstraintThatWasNotEnforced() throws Exception {
         first.execute("BEGIN", "ALTER TABLE accounts DROP CONSTRAINT accounts_balance_check");
         first.assertFails("25001", bind("UPDATE accounts SET balance = -1 WHERE id = @"));
