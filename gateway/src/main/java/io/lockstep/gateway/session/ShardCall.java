@@ -2,10 +2,14 @@ package io.lockstep.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.sql.catalog.Catalog;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,22 +22,20 @@ public final class ShardCall {
 
     private final @Nullable Replanner replanner;
     private ShardStatement statement;
-    private long catalogVersion;
     private long queuePosition;
     private @Nullable StatementResult result;
 
-    private ShardCall(ShardStatement statement, long catalogVersion, @Nullable Replanner replanner) {
+    private ShardCall(ShardStatement statement, @Nullable Replanner replanner) {
         this.statement = statement;
-        this.catalogVersion = catalogVersion;
         this.replanner = replanner;
     }
 
     public static ShardCall ofQuery(ShardStatement statement) {
-        return new ShardCall(statement, 0, null);
+        return new ShardCall(statement, null);
     }
 
-    public static ShardCall ofWrite(ShardStatement statement, long catalogVersion, Replanner replanner) {
-        return new ShardCall(statement, catalogVersion, replanner);
+    public static ShardCall ofWrite(ShardStatement statement, Replanner replanner) {
+        return new ShardCall(statement, replanner);
     }
 
     public boolean hasResult() {
@@ -69,14 +71,36 @@ public final class ShardCall {
         }
     }
 
-    CompletableFuture<Void> replan(Session session) {
-        return session.transaction()
-                .tableLocks()
-                .awaitWritableCatalog(catalogVersion, requireNonNull(replanner))
-                .thenAccept(catalog -> {
-                    catalogVersion = catalog.version();
-                    statement = statement.withPlan(requireNonNull(replanner).replan(catalog));
-                });
+    /**
+     * Returns the writes among {@code calls} whose plans have the oldest schema version. A shard does not say which plan of a request is
+     * stale, but it has seen a later version than that one.
+     */
+    static List<ShardCall> findOldestWrites(List<ShardCall> calls) {
+        long oldestVersion =
+                calls.stream().mapToLong(ShardCall::getCatalogVersion).min().orElse(0);
+        return calls.stream()
+                .filter(call -> call.isWrite() && call.getCatalogVersion() == oldestVersion)
+                .toList();
+    }
+
+    /** Plans {@code writes} under a later schema version, once for each statement. */
+    static CompletableFuture<Void> replanAll(Session session, List<ShardCall> writes) {
+        ImmutableListMultimap<Replanner, ShardCall> callsByStatement =
+                Multimaps.index(writes, call -> requireNonNull(call.replanner));
+        long staleVersion = writes.getFirst().getCatalogVersion();
+        return Futures.forEach(
+                callsByStatement.keySet(),
+                write -> session.transaction()
+                        .tableLocks()
+                        .awaitWritableCatalog(staleVersion, write)
+                        .thenApply(write::replan)
+                        .thenAccept(plan -> callsByStatement
+                                .get(write)
+                                .forEach(call -> call.statement = call.statement.withPlan(plan))));
+    }
+
+    private long getCatalogVersion() {
+        return statement.plan().catalogVersion();
     }
 
     long estimateBytes() {

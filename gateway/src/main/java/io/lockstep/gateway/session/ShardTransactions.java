@@ -380,10 +380,11 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         participant.error = result.error();
         participant.isLocked |= result.error() == null;
         participant.isCommitted = commits && result.error() == null;
-        if (!result.isStalePlan() || calls.isEmpty() || !calls.getFirst().isWrite()) {
+        List<ShardCall> staleWrites = result.isStalePlan() ? ShardCall.findOldestWrites(calls) : List.of();
+        if (staleWrites.isEmpty()) {
             return Futures.DONE;
         }
-        return Futures.call(() -> calls.getFirst().replan(session))
+        return Futures.call(() -> ShardCall.replanAll(session, staleWrites))
                 .thenCompose(_ -> send(participant, commits))
                 .exceptionally(cause -> {
                     participant.error = Futures.toSqlError(cause);

@@ -79,7 +79,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
         firstKeyChange = command.keyChangeCheck() == null
                 ? null
                 : new PreparedQuery(catalog, command.keyChangeCheck().planFirstViolation());
-        hasDependentRows = source != null && changesParentKeys(catalog, table, command.plan());
+        hasDependentRows = changesParentKeys(catalog, table, command.plan());
         shardKeyUpdateFactory =
                 command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
                         ? parameterCount -> new ShardKeyUpdate(catalog, update, parameterCount)
@@ -177,12 +177,11 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     ShardCall createCall(Object[] allParameters) {
-        return ShardCall.ofWrite(new ShardStatement(shardPlan, allParameters), catalogVersion, this);
+        return ShardCall.ofWrite(new ShardStatement(shardPlan, allParameters), this);
     }
 
     ShardCall createRowsCall(Object[] parameters, byte[] packedRows, boolean isPartial) {
-        return ShardCall.ofWrite(
-                new ShardStatement(shardPlan, parameters, packedRows, isPartial), catalogVersion, this);
+        return ShardCall.ofWrite(new ShardStatement(shardPlan, parameters, packedRows, isPartial), this);
     }
 
     /** Returns whether a shard may refuse the statement because it changes an {@link ImmutableKey}. */

@@ -40,10 +40,12 @@ public final class ShardPlan {
     private final byte[] encoded;
     private final UUID id;
     private final int tableId;
+    private final long catalogVersion;
 
     private ShardPlan(Definition definition) {
         this.encoded = CODEC.encode(definition);
         this.id = computeId(encoded);
+        this.catalogVersion = definition.catalogVersion();
         this.tableId = definition.tables().getFirst().id();
     }
 
@@ -79,7 +81,7 @@ public final class ShardPlan {
     }
 
     /** Returns the tables that foreign keys on the shard key connect with {@code tableId}, in either direction. */
-    private static int[] listLockGroup(Catalog catalog, int tableId) {
+    public static int[] listLockGroup(Catalog catalog, int tableId) {
         Iterable<Integer> group = Traverser.<Integer>forGraph(id -> listLocalNeighbors(catalog, catalog.getTable(id)))
                 .breadthFirst(tableId);
         return Ints.toArray(ImmutableSortedSet.copyOf(group));
@@ -103,6 +105,10 @@ public final class ShardPlan {
     public static UUID computeId(byte[] encoded) {
         ByteBuffer digest = ByteBuffer.wrap(Hashing.sha256().hashBytes(encoded).asBytes());
         return new UUID(digest.getLong(), digest.getLong());
+    }
+
+    public long catalogVersion() {
+        return catalogVersion;
     }
 
     public int tableId() {

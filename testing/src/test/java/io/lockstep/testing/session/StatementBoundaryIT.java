@@ -1,9 +1,13 @@
 package io.lockstep.testing.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +53,16 @@ class StatementBoundaryIT extends TwoSessionFixture {
         first.assertFails("23503", "INSERT INTO nodes SELECT k, s, CASE WHEN s = 1 THEN 0 END FROM " + rows);
         assertThat(executeUpdate("INSERT INTO nodes SELECT k, s, " + rowCount + " FROM " + rows))
                 .isEqualTo(keyCount * rowCount);
+    }
+
+    @Test
+    void copiedRowsMayReferenceLaterOnes() throws SQLException, IOException {
+        int rowCount = 20_000;
+        String rows = IntStream.rangeClosed(1, rowCount)
+                .mapToObj(s -> "1\t" + s + "\t" + rowCount + "\n")
+                .collect(Collectors.joining());
+        first.execute("SET lockstep.atomicity = per_key");
+        assertThat(first.copyIn("COPY nodes FROM STDIN", rows.getBytes(UTF_8))).isEqualTo(rowCount);
     }
 
     @Test
