@@ -79,3 +79,5 @@ INSERT INTO exhausted DEFAULT VALUES RETURNING id;
 SELECT '9999999.99'::smallint;
 SELECT '99.99'::smallint;
 SELECT '{"\\x00"}'::bytea[] || b FROM (VALUES ('\x01'::bytea)) v (b) GROUP BY '{"\\x00"}'::bytea[] || b;
+PREPARE padded AS SELECT $1 BETWEEN 'a'::varchar AND 'a'::char(2);
+EXECUTE padded ('a ');

@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import com.google.common.primitives.Ints;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,9 @@ final class UnnestOperator implements Operator {
     private Object[] inputRow = Rows.EMPTY;
     private List<?> elements = List.of();
     private int elementIndex;
+
+    /** The size of the input columns. Measuring an array among them for each element would take quadratic time. */
+    private int repeatedBytes;
 
     UnnestOperator(ExecutionTask task, Operator input) {
         this.task = task;
@@ -26,13 +30,15 @@ final class UnnestOperator implements Operator {
             if (row == null) {
                 return null;
             }
+            repeatedBytes = Ints.saturatedCast(ValueCosts.chargeRow(Arrays.copyOf(row, row.length - 1)));
             inputRow = row;
             elements = row[row.length - 1] instanceof List<?> array ? array : List.of();
             elementIndex = 0;
         }
         Object[] output = Arrays.copyOf(inputRow, inputRow.length + 1);
         output[inputRow.length - 1] = elements.get(elementIndex);
-        ValueCosts.chargeRow(output);
+        ValueCosts.chargeEncodedRow(repeatedBytes);
+        ValueCosts.chargeRow(new Object[] {output[inputRow.length - 1]});
         output[inputRow.length] = (long) ++elementIndex;
         return output;
     }

@@ -45,7 +45,10 @@ final class CallEvaluators {
                 var body = (ScalarFunction.Binary<Object, Object>) declared;
                 yield (row, context) -> {
                     Object left = arguments[0].evaluate(row, context);
-                    Object right = arguments[1].evaluateHolding(left, row, context);
+                    // Estimating the size of an array would make a subscript take linear time.
+                    Object right = isMetered
+                            ? arguments[1].evaluateHolding(left, row, context)
+                            : arguments[1].evaluate(row, context);
                     if (left == null || right == null) {
                         return null;
                     }

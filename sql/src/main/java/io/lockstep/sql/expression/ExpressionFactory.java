@@ -112,7 +112,7 @@ public final class ExpressionFactory {
     }
 
     public Expression.Comparison createComparison(ComparisonOperator operator, Expression left, Expression right) {
-        SqlType type = getComparisonType(operator, left.type(), right.type());
+        SqlType type = inferParametersAsText(getComparisonType(operator, left.type(), right.type()), left, right);
         return new Expression.Comparison(
                 operator, coercer.coerceForComparison(left, type), coercer.coerceForComparison(right, type));
     }
@@ -168,7 +168,8 @@ public final class ExpressionFactory {
                     SqlState.WRONG_OBJECT_TYPE, "ANY and ALL require an array, not type " + array.type());
         }
         ComparisonOperator operator = getComparisonOperator(symbol, "ANY or ALL");
-        SqlType type = getComparisonType(operator, left.type(), array.type().elementType());
+        SqlType type = inferParametersAsText(
+                getComparisonType(operator, left.type(), array.type().elementType()), left, array);
         if (type.isArray()) {
             throw SqlException.unsupported("a multidimensional array");
         }
@@ -289,6 +290,14 @@ public final class ExpressionFactory {
             throw SqlException.unsupported("operator " + symbol + " with " + operands);
         }
         return operator;
+    }
+
+    /** varchar has no operators of its own, so an untyped parameter becomes text, which decides its later comparisons with char(n). */
+    private static SqlType inferParametersAsText(SqlType type, Expression left, Expression right) {
+        boolean hasUntypedParameter = Stream.of(left, right)
+                .anyMatch(operand -> operand instanceof Expression.Parameter
+                        && operand.type().isUnknown());
+        return hasUntypedParameter && type.is(TypeKind.VARCHAR) ? SqlType.TEXT : type;
     }
 
     private static SqlType getComparisonType(ComparisonOperator operator, SqlType left, SqlType right) {

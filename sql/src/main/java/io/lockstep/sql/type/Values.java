@@ -1,6 +1,5 @@
 package io.lockstep.sql.type;
 
-import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.math.BigDecimal;
@@ -53,7 +52,10 @@ public final class Values {
     public static @Nullable Object wrapForEquality(@Nullable Object value) {
         return switch (value) {
             case byte[] bytes -> ByteBuffer.wrap(bytes);
-            case List<?> elements -> elements instanceof Series ? elements : elements.stream().map(Values::wrapForEquality).toList();
+            case List<?> elements ->
+                elements instanceof Series
+                        ? elements
+                        : elements.stream().map(Values::wrapForEquality).toList();
             case null, default -> value;
         };
     }

@@ -1,6 +1,5 @@
 package io.lockstep.testing.simulator;
 
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterSettings;
@@ -8,7 +7,7 @@ import io.lockstep.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +31,9 @@ class StalePlanSimulationTest {
     }
 
     @AfterEach
-void removeLogFilter() { logFilter.close(); }
+    void removeLogFilter() {
+        logFilter.close();
+    }
 
     @ParameterizedTest
     @ValueSource(
