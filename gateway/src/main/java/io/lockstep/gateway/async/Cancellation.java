@@ -35,6 +35,9 @@ public final class Cancellation {
     /** Runs {@code steps}, unless the statement is already cancelled. A later cancellation takes effect after them. */
     public CompletableFuture<Void> runUninterruptibly(Supplier<CompletableFuture<Void>> steps) {
         throwIfCancelled();
+        if (isDeferring) {
+            return Futures.call(steps);
+        }
         isDeferring = true;
         return Futures.call(steps).whenComplete((_, _) -> {
             SqlError error = deferredReason;

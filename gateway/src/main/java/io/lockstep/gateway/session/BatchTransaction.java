@@ -6,6 +6,7 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.sql.SqlError;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class BatchTransaction implements LockWaitReporter.Wait {
     private final Session session;
     private final ShardTransaction transaction;
+    private final StatementOptions options;
     private @Nullable LockWaitReporter waitReporter;
 
     private BatchTransaction(Session session, List<byte[]> shardKeys) {
         this.session = session;
         this.transaction = session.lane().shards().begin(shardKeys, this::onLockWait);
+        this.options = session.createStatementOptions()
+                .withSharedLocks(session.transaction().listRowLocks(shardKeys));
     }
 
     /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
@@ -53,7 +57,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     private void commit(ShardStatement statement, Consumer<ShardResult> callback) {
         CompletableFuture<Void> reply = new CompletableFuture<>();
         var _ = session.cancellation().addListener(reply, transaction::cancelEvaluation);
-        transaction.commit(List.of(statement), session.createStatementOptions(), result -> {
+        transaction.commit(List.of(statement), options, result -> {
             reply.complete(null);
             if (waitReporter != null) {
                 waitReporter.cancel();

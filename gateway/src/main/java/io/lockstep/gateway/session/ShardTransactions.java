@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,14 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                 .map(participant -> participant.transaction)
                 .filter(ShardTransaction::isOpen)
                 .map(ShardTransaction::getLockId);
+    }
+
+    List<LockId> listRowLocks(List<byte[]> shardKeys) {
+        return shardKeys.stream()
+                .map(key -> participants.get(new ByteKey(key)))
+                .filter(Objects::nonNull)
+                .map(participant -> participant.transaction.getLockId())
+                .toList();
     }
 
     @Override
@@ -225,7 +234,28 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                     ? lockInKeyOrder().thenCompose(_ -> prepareCommit())
                     : awaitAdmission(SessionToken.NO_SHARD);
         }
-        return readiness.thenCompose(_ -> sendAll(all, true));
+        return readiness.thenCompose(_ -> isPrepared ? commitPrepared(all) : sendAll(all, true));
+    }
+
+    /** Returns whether a key is only locked, as by FOR UPDATE. */
+    boolean hasKeyWithoutWrites() {
+        return participants.values().stream().anyMatch(participant -> !participant.hasWrites);
+    }
+
+    /** Commits the keys with writes, keeps the others locked, and returns whether any key has committed. */
+    CompletableFuture<Boolean> commitWrittenKeys() {
+        List<Participant> written = participants.values().stream()
+                .filter(participant -> participant.hasWrites)
+                .toList();
+        return prepareCommit().thenCompose(_ -> commitPrepared(written)).thenApply(_ -> {
+            isPrepared = false;
+            totalBytes = 0;
+            return participants.values().removeIf(participant -> participant.hasWrites);
+        });
+    }
+
+    private CompletableFuture<Void> commitPrepared(List<Participant> targets) {
+        return session.cancellation().runUninterruptibly(() -> sendAll(targets, true));
     }
 
     /** Runs the statements of a transaction that knows all its keys. Such transactions cannot deadlock among themselves. */

@@ -140,6 +140,11 @@ public final class Transaction {
         return Stream.concat(tableLocks.streamHeldLocks(), writes == null ? Stream.empty() : writes.streamRowLocks());
     }
 
+    /** Returns the locks that this transaction holds under any of {@code shardKeys}. */
+    List<LockId> listRowLocks(List<byte[]> shardKeys) {
+        return writes == null ? List.of() : writes.listRowLocks(shardKeys);
+    }
+
     IntSet getUsedTableIds() {
         return writes == null ? IntSet.of() : writes.usedTableIds();
     }
@@ -203,10 +208,13 @@ public final class Transaction {
         return writes == null ? Futures.DONE : Futures.call(writes::flush);
     }
 
-    /** Commits the writes so far and continues, before an operation that cannot be part of them. */
+    /** Commits the writes so far and continues, before an operation that cannot be part of them. Under {@code per_key}, the other keys stay locked. */
     public CompletableFuture<Void> commitWritesEarly() {
         checkEarlyCommitAllowed();
         savepoints.clear();
+        if (writes != null && writes.hasKeyWithoutWrites() && session.settings().isPerKey()) {
+            return writes.commitWrittenKeys().thenAccept(hasCommitted -> hasCommittedEarly |= hasCommitted);
+        }
         return writes == null ? Futures.DONE : commitWrites().thenRun(this::recordEarlyCommit);
     }
 

@@ -1,5 +1,7 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.protocol.cluster.LockId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +11,32 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone a {@link java.time.ZoneId}, or null for UTC
  * @param waitTimeoutMillis the limit for checking references on other shards and for a cut to cover them
  * @param lockTimeoutMillis the limit for acquiring the locks, or 0 for none
+ * @param sharedLocks locks that do not block the request, because its own session holds them without having written
  */
 public record StatementOptions(
-        long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
+        long transactionTimestamp,
+        @Nullable String timeZone,
+        int waitTimeoutMillis,
+        int lockTimeoutMillis,
+        @Nullable List<LockId> sharedLocks) {
+    public StatementOptions(
+            long transactionTimestamp, @Nullable String timeZone, int waitTimeoutMillis, int lockTimeoutMillis) {
+        this(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, null);
+    }
+
+    public StatementOptions withSharedLocks(List<LockId> locks) {
+        return new StatementOptions(transactionTimestamp, timeZone, waitTimeoutMillis, lockTimeoutMillis, locks);
+    }
+
     /** Returns the options of a request that has already waited {@code elapsedMillis} for its locks. */
     StatementOptions subtractLockWait(long elapsedMillis) {
         return lockTimeoutMillis == 0
                 ? this
-                : new StatementOptions(transactionTimestamp, timeZone, waitTimeoutMillis, (int)
-                        Math.max(1, lockTimeoutMillis - elapsedMillis));
+                : new StatementOptions(
+                        transactionTimestamp,
+                        timeZone,
+                        waitTimeoutMillis,
+                        (int) Math.max(1, lockTimeoutMillis - elapsedMillis),
+                        sharedLocks);
     }
 }

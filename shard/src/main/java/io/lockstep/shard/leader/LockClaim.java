@@ -12,6 +12,9 @@ final class LockClaim {
     final LockId.Rows ownerId;
     final ByteKey[] keys;
 
+    /** The holders that do not block this claim. */
+    List<LockId> sharedLocks = List.of();
+
     /** The tables that are locked under all keys. */
     TableSet heldTables = TableSet.EMPTY;
 

@@ -28,7 +28,7 @@ final class LockQueue {
     private final ByteKey key;
     private final List<LockClaim> holders = new ArrayList<>(2);
 
-    /** The holders that wait for further tables. They go first, since the other waiters may be waiting for them. */
+    /** The waiters whose session is a holder. They go first, since the other waiters may be waiting for them. */
     private final List<LockClaim> waitingHolders = new ArrayList<>(0);
 
     private final Map<TableSet, ArrayDeque<LockClaim>> waitersByTables = new LinkedHashMap<>();
@@ -47,7 +47,7 @@ final class LockQueue {
     boolean acquire(LockClaim claim) {
         claim.arrivalNumber = arrivalCount++;
         claim.candidateTickCount = 0;
-        if (claim.heldTables.isEmpty()) {
+        if (holders.stream().noneMatch(holder -> isOwnLock(claim, holder))) {
             waitersByTables
                     .computeIfAbsent(claim.requestedTables, _ -> new ArrayDeque<>())
                     .addLast(claim);
@@ -88,7 +88,7 @@ final class LockQueue {
     List<LockId> listBlockers(LockClaim waiter) {
         List<LockId> blockers = new ArrayList<>(0);
         for (LockClaim holder : holders) {
-            if (!holder.equals(waiter) && holder.getLockedTables(key).intersects(waiter.requestedTables)) {
+            if (!isOwnLock(waiter, holder) && holder.getLockedTables(key).intersects(waiter.requestedTables)) {
                 blockers.add(holder.ownerId);
             }
         }
@@ -112,6 +112,10 @@ final class LockQueue {
         listCandidates().forEach(claim -> claim.candidateTickCount++);
     }
 
+    private static boolean isOwnLock(LockClaim waiter, LockClaim holder) {
+        return holder.equals(waiter) || waiter.sharedLocks.contains(holder.ownerId);
+    }
+
     private void grant(LockClaim claim) {
         removeWaiter(claim);
         if (claim.heldTables.isEmpty()) {
@@ -122,7 +126,7 @@ final class LockQueue {
     private @Nullable LockClaim findGrantableClaim() {
         TableSet reservedTables = TableSet.EMPTY;
         for (LockClaim claim : listCandidates()) {
-            boolean isNext = !claim.heldTables.isEmpty() || !claim.requestedTables.intersects(reservedTables);
+            boolean isNext = waitingHolders.contains(claim) || !claim.requestedTables.intersects(reservedTables);
             if (isNext && listBlockers(claim).isEmpty()) {
                 return claim;
             }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,8 @@ final class TransactionManager {
             deferredStarts.add(() -> execute(request, operation, plans));
         } else if (startsTransaction) {
             transaction = new Transaction(id, operation.shardKeys(), services.loop.nowNanos());
+            transaction.claim.sharedLocks =
+                    Objects.requireNonNullElse(operation.options().sharedLocks(), List.of());
             openTransactions.put(id, transaction);
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
         } else if (transaction == null || transaction.runningStep != null) {

@@ -247,6 +247,27 @@ class LockSimulationTest {
     }
 
     @Test
+    void lockOfForUpdateOutlastsABulkWriteAndASchemaChangeOfItsTable() {
+        execute(
+                first,
+                PER_KEY,
+                "BEGIN",
+                "SELECT total FROM products WHERE id = 1 FOR UPDATE",
+                createIncrement("customers", 2));
+        CompletableFuture<Response> waiter = sendRequest(second, createIncrement("products", 1));
+
+        execute(
+                first,
+                "INSERT INTO products SELECT id, 7 FROM generate_series(1, 5000) id ON CONFLICT (id) DO UPDATE SET total = 7");
+        execute(first, "ALTER TABLE products ADD CHECK (total > 0)", createIncrement("products", 2));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(waiter).isNotDone();
+        execute(first, createIncrement("products", 1), "COMMIT");
+        assertThat(awaitResponse(waiter).results()).containsExactly(List.of("9"));
+    }
+
+    @Test
     void pipelinedStatementsLockTheirKeysInOrder() {
         execute(first, PER_KEY, "BEGIN", createIncrement("products", 1));
         CompletableFuture<Response> waiter =
