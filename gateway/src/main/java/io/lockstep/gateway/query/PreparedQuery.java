@@ -52,6 +52,11 @@ public final class PreparedQuery {
     private final Evaluator @Nullable [] singleRowOutputs;
 
     public PreparedQuery(Catalog catalog, Plan boundPlan) {
+        this(catalog, boundPlan, /* isCursor= */ false);
+    }
+
+    /** A read of one view chooses its cut with its first page, but a cursor must do so when it is opened. */
+    public PreparedQuery(Catalog catalog, Plan boundPlan, boolean isCursor) {
         this.catalog = catalog;
         this.plan = ExtremeRewriter.rewrite(boundPlan);
         storedScans = Plans.getScans(plan).stream()
@@ -73,7 +78,7 @@ public final class PreparedQuery {
                                 && !subquery.arguments().isEmpty());
         KeyedRead candidate = keyedPaths.isEmpty() ? null : new KeyedRead(catalog, plan);
         keyedRead = candidate != null && candidate.scanCount() == storedScans.size() ? candidate : null;
-        needsSnapshot = !scansOnce || storedScans.getFirst() instanceof Plan.TableScan;
+        needsSnapshot = isCursor || !scansOnce || storedScans.getFirst() instanceof Plan.TableScan;
         hasSideEffects =
                 Plans.containsExpression(plan, node -> Expressions.usesSession(node) && Expressions.isVolatile(node));
         singleRowOutputs = plan instanceof Plan.Project(Plan input, List<Expression> expressions)
