@@ -13,6 +13,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each {@link ControllerCommand} once, and records its outcome in the same log entry as its effects. */
 final class CommandExecutor {
@@ -47,10 +48,14 @@ final class CommandExecutor {
         }
         try {
             switch (command) {
-                case ControllerCommand.ChangeCatalog request ->
-                    builds.startChange(requestId, request.change(), request.expectedNextId());
-                case ControllerCommand.ChangeCatalogTentatively request ->
+                case ControllerCommand.ChangeCatalog request -> {
+                    checkPredictedIds(request.expectedNextId());
+                    builds.startChange(requestId, request.change());
+                }
+                case ControllerCommand.ChangeCatalogTentatively request -> {
+                    checkPredictedIds(request.expectedNextId());
                     tentativeChanges.startChange(nodeId, requestId, request);
+                }
                 case ControllerCommand.RevertChange(UUID changeId) ->
                     tentativeChanges.revertChange(requestId, changeId);
                 case ControllerCommand.Rebuild(int relationId) -> builds.startRelationRebuild(requestId, relationId);
@@ -58,6 +63,14 @@ final class CommandExecutor {
             }
         } catch (SqlException e) {
             draft.recordOutcome(new Outcome(requestId, 0, e.error(), null));
+        }
+    }
+
+    /** A change that names its new objects by the ids of others must not even be validated, or its error would mislead. */
+    private void checkPredictedIds(@Nullable Integer expectedNextId) {
+        if (expectedNextId != null
+                && expectedNextId != draft.metadata().catalog().nextId()) {
+            throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
         }
     }
 

@@ -42,7 +42,7 @@ final class TentativeChanges {
                 sessions.identifySession(nodeId, 0),
                 before.retainRelations(changedIds),
                 after.retainRelations(changedIds));
-        builds.startChange(changeId, request.change(), request.expectedNextId());
+        builds.startChange(changeId, request.change());
         draft.put(change);
     }
 
@@ -102,7 +102,7 @@ final class TentativeChanges {
                     && draft.ledger().list(LedgerRecord.Build.class).stream()
                             .noneMatch(build -> release.equals(build.change()))) {
                 try {
-                    builds.startChange(createRequestId(), release, null);
+                    builds.startChange(createRequestId(), release);
                 } catch (SqlException e) {
                     LOG.warn("Cannot release the table locks of node {} yet: {}", lock.nodeId(), e.getMessage());
                 }
@@ -115,14 +115,14 @@ final class TentativeChanges {
         Catalog current = draft.metadata().catalog();
         if (CatalogUndo.isReversible(change.before(), change.after())) {
             try {
-                builds.startChange(requestId, CatalogUndo.createUndo(change.before(), change.after(), current), null);
+                builds.startChange(requestId, CatalogUndo.createUndo(change.before(), change.after(), current));
                 return true;
             } catch (SqlException e) {
                 LOG.info("Cannot undo schema change {}: {}", change.key(), e.getMessage());
             }
         }
         builds.startChange(
-                createRequestId(), CatalogUndo.createConstraintRemoval(change.before(), change.after(), current), null);
+                createRequestId(), CatalogUndo.createConstraintRemoval(change.before(), change.after(), current));
         return false;
     }
 

@@ -29,10 +29,12 @@ public final class ConstraintCheck {
     public static CompletableFuture<Void> checkRows(Session session, Command.RowCheck check, boolean readsOwnWrites) {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         Plan plan = check.violations();
-        // A table that is new or truncated in unpublished DDL has no rows yet.
+        // A table that is new or truncated in unpublished DDL has no rows yet. Concurrent DDL may have taken its ids.
+        Catalog base = session.transaction().hasUnpublishedSchema()
+                ? session.transaction().getSchemaChanges().getBaseCatalog()
+                : catalog;
         List<Table> storedTables = LockedRows.listScannedTables(plan).stream()
-                .filter(table -> catalog.findTable(table.id()) != null
-                        && catalog.getTable(table.id()).storageId() == table.storageId())
+                .filter(table -> hasStorage(base, table) && hasStorage(catalog, table))
                 .toList();
         return readOwnRows(session, catalog, readsOwnWrites ? storedTables : List.of())
                 .thenCompose(ownRows -> findViolations(session, plan, storedTables, ownRows))
@@ -45,6 +47,11 @@ public final class ConstraintCheck {
                         ? session.awaitCatalogAfter(catalog.version())
                                 .thenCompose(_ -> checkRows(session, check, readsOwnWrites))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean hasStorage(Catalog catalog, Table table) {
+        Table stored = catalog.findTable(table.id());
+        return stored != null && stored.storageId() == table.storageId();
     }
 
     /** Reads under the definitions in {@code catalog}, and returns rows with the columns of {@code tables}. */

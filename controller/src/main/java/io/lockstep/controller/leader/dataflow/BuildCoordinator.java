@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,12 +65,9 @@ public final class BuildCoordinator {
         this.readableTimer = new ConditionTimer(draft);
     }
 
-    public void startChange(UUID requestId, CatalogChange change, @Nullable Integer expectedNextId) {
+    public void startChange(UUID requestId, CatalogChange change) {
         checkBuildLimit();
         Catalog catalog = metadata.catalog();
-        if (expectedNextId != null && expectedNextId != catalog.nextId()) {
-            throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema was changed concurrently");
-        }
         if (change instanceof CatalogChange.RevertProvisional(UUID ownerId)) {
             cancelProvisionalBuilds(ownerId);
         }
