@@ -45,8 +45,7 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
             case AuditMessage.AdmitJob(long jobId, AuditJob.DigestReference reference) ->
                 findOrCreateJob(new AuditMessage.RunJob(jobId, reference), responder)
                         .ifPresent(job -> job.onAdmissionPoll(reference, responder));
-            case AuditMessage.RenewLease(long jobId) ->
-                Optional.ofNullable(jobsById.get(jobId)).ifPresent(Job::renewLease);
+            case AuditMessage.RenewLease(long jobId) -> responder.accept(renewLease(jobId));
             case AuditMessage.CancelJob(long jobId) -> removeJob(jobId);
             case AuditMessage.FetchRows request -> fetchRows(request, responder);
             case AuditMessage.Ping _ -> responder.accept(new AuditMessage.Running());
@@ -69,6 +68,15 @@ final class AuditWorker implements RpcEndpoint.RequestHandler {
             job.onTick();
         }
         return Optional.of(job);
+    }
+
+    private Message renewLease(long jobId) {
+        Job job = jobsById.get(jobId);
+        if (job == null) {
+            return new AuditMessage.Failed(ExchangeReader.WORKER_RESTARTED);
+        }
+        job.renewLease();
+        return new AuditMessage.Running();
     }
 
     private long countRunningJobs(Class<?> jobType) {

@@ -127,6 +127,7 @@ public final class AuditClient {
         private final List<Address> admittedWorkers = new ArrayList<>();
         private final List<Address> finishedWorkers = new ArrayList<>();
         private Cancellable renewalTimer = Cancellable.NONE;
+        private boolean isCancelled;
 
         ReferenceRun(AuditJob.DigestReference job) {
             workers = job.workers();
@@ -135,7 +136,7 @@ public final class AuditClient {
         }
 
         void start(Consumer<AuditMessage.Digested> onResult, Runnable onEnd, Consumer<SqlError> onError) {
-            renewLeases();
+            renewLeases(onError);
             Map<Integer, Address> firstWorkersByNodeId = new TreeMap<>();
             workers.forEach(worker -> firstWorkersByNodeId.putIfAbsent(worker.nodeId(), worker));
             admitRemaining(
@@ -183,22 +184,40 @@ public final class AuditClient {
         }
 
         void cancel() {
+            isCancelled = true;
             renewalTimer.cancel();
             polls.forEach(Cancellable::cancel);
-            sendToLeaseHolders(new AuditMessage.CancelJob(request.jobId()));
+            listLeaseHolders()
+                    .forEach(worker -> rpc.endpoint().send(worker, new AuditMessage.CancelJob(request.jobId())));
             admittedWorkers.clear();
             finishedWorkers.clear();
         }
 
-        private void sendToLeaseHolders(AuditMessage message) {
-            Stream.concat(admittedWorkers.stream(), finishedWorkers.stream())
+        private List<Address> listLeaseHolders() {
+            return Stream.concat(admittedWorkers.stream(), finishedWorkers.stream())
                     .distinct()
-                    .forEach(worker -> rpc.endpoint().send(worker, message));
+                    .toList();
         }
 
-        private void renewLeases() {
-            sendToLeaseHolders(new AuditMessage.RenewLease(request.jobId()));
-            renewalTimer = rpc.endpoint().loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, this::renewLeases);
+        private void renewLeases(Consumer<SqlError> onError) {
+            listLeaseHolders().forEach(worker -> renewLease(worker, onError));
+            renewalTimer = rpc.endpoint().loop().schedule(AuditMessage.POLL_INTERVAL_NANOS, () -> renewLeases(onError));
+        }
+
+        /** No poll restarts the job of a finished worker. If a restart has lost it, the others would wait for its rows forever. */
+        private void renewLease(Address worker, Consumer<SqlError> onError) {
+            boolean hadFinished = finishedWorkers.contains(worker);
+            rpc.call(
+                    worker,
+                    new AuditMessage.RenewLease(request.jobId()),
+                    MAX_CONSECUTIVE_TIMEOUTS * AuditMessage.POLL_INTERVAL_NANOS,
+                    response -> {
+                        if (hadFinished && !isCancelled && response instanceof AuditMessage.Failed(SqlError error)) {
+                            cancel();
+                            onError.accept(error);
+                        }
+                    },
+                    () -> {});
         }
     }
 

@@ -21,7 +21,7 @@ public sealed interface AuditMessage extends Message {
 
     record Admitted() implements AuditMessage {}
 
-    /** Keeps a job that its caller no longer polls. */
+    /** Keeps a job that its caller no longer polls. Answered with {@link Running}, or {@link Failed} if the job is unknown. */
     record RenewLease(long jobId) implements AuditMessage {}
 
     record CancelJob(long jobId) implements AuditMessage {}

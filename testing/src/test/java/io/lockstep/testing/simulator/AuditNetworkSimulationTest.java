@@ -2,6 +2,7 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.runtime.Address;
@@ -25,6 +26,7 @@ class AuditNetworkSimulationTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Pattern JOB_START = Pattern.compile("RunJob\\[jobId=(-?\\d+), job=DigestReference");
     private static final Pattern EXCHANGE_PAGE = Pattern.compile("ExchangePage\\[producerId=(-?\\d+)");
+    private static final Pattern ROW_REQUEST = Pattern.compile("FetchRows\\[jobId=(-?\\d+), exchangeIndex=0");
     private static final String VERIFY_VIEW = "SELECT lockstep.verify('pairs')";
 
     private final Simulation simulation = new Simulation(1);
@@ -72,6 +74,35 @@ class AuditNetworkSimulationTest {
             simulation.schedule(
                     Duration.ofSeconds(3).toNanos(), () -> simulation.network().deliver(sender, destination, message));
             return null;
+        });
+
+        assertVerifiedAsEqual();
+    }
+
+    /** A node that restarts within a second loses its jobs without ever counting as down. */
+    @Test
+    void restartsIfFinishedWorkerLosesRowsThatAnotherNeeds() {
+        Map<Address, Long> jobIdsByProducer = new HashMap<>();
+        simulation.network().setInterceptor((sender, destination, message) -> {
+            if (affectedMessageCount > 0 || !(isAuditWorker(sender) || isAuditWorker(destination))) {
+                return message;
+            }
+            String text = message.toString();
+            Matcher request = ROW_REQUEST.matcher(text);
+            if (sender.nodeId() == 2 && destination.nodeId() == 1 && request.find()) {
+                jobIdsByProducer.put(destination, Long.valueOf(request.group(1)));
+                return null;
+            }
+            if (jobIdsByProducer.containsKey(sender) && text.contains("Digested[")) {
+                affectedMessageCount++;
+                simulation.schedule(
+                        1,
+                        () -> simulation
+                                .network()
+                                .deliver(
+                                        destination, sender, new AuditMessage.CancelJob(jobIdsByProducer.get(sender))));
+            }
+            return message;
         });
 
         assertVerifiedAsEqual();
