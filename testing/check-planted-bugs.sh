@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Plants each bug of planted-bugs.txt in a copy of the project and checks that its test fails. Needs JDK 25 on PATH.
 # Usage: testing/check-planted-bugs.sh [DESCRIPTION_PATTERN]. SEEDS (FIRST-LAST) and THREADS (4) size the simulations.
+# With COMPILE_ONLY=1 it runs no test, and only checks that each bug still fits the sources.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work_directory=$(mktemp -d)
@@ -20,7 +21,8 @@ run_test() {
   fi
   test_file=$(find -- * -name "$1.java")
   ./mvnw -q -B -pl "${test_file%%/*}" -am compile surefire:test -Dmaven.main.skip -Dtest="$1" \
-    -Dsurefire.failIfNoSpecifiedTests=false -Dseeds="${SEEDS:-$seeds}" -DseedThreads="${THREADS:-4}" </dev/null
+    -Dsurefire.failIfNoSpecifiedTests=false -Dseeds="${SEEDS:-$seeds}" -DseedThreads="${THREADS:-4}" \
+    -DstopAtFailure="$2" </dev/null
 }
 
 exit_status=0
@@ -31,7 +33,9 @@ while IFS='|' read -r description test expected path_pattern script; do
   if cmp -s "$source_file" "$source_file.original" || ! compile_file "$source_file"; then
     echo "OUTDATED  $description: the sed script no longer fits $source_file"
     exit_status=1
-  elif ! run_test "$test" >test.log 2>&1 && grep -q "$expected" test.log; then
+  elif [[ -n ${COMPILE_ONLY:-} ]]; then
+    echo "compiled  $description"
+  elif ! run_test "$test" "$expected" >test.log 2>&1 && grep -q "$expected" test.log; then
     echo "detected  $description: $(grep -m1 -oE '[0-9]+ of [0-9]+ seeds failed' test.log || echo "$test")"
   else
     echo "MISSED    $description: $(grep -m3 -E '^[0-9]+ seeds|ERROR' test.log | cut -c1-200)"

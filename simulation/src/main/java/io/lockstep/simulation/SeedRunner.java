@@ -13,12 +13,15 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
  * Runs a scenario on many seeds and reports the failures, grouped by cause. The system properties {@code seeds} (one
- * seed, or {@code FIRST-LAST}) and {@code seedThreads} override the test's defaults.
+ * seed, or {@code FIRST-LAST}) and {@code seedThreads} override the test's defaults. With {@code stopAtFailure=TEXT}, no
+ * further seed starts after a failure whose description contains the text.
  */
 public final class SeedRunner {
     private static final int MAX_LISTED_SEEDS = 8;
@@ -31,20 +34,33 @@ public final class SeedRunner {
         long firstSeed = Long.parseLong(range.getFirst());
         long lastSeed = Long.parseLong(range.getLast());
         NavigableMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+        String stopText = System.getProperty("stopAtFailure");
+        AtomicBoolean isStopped = new AtomicBoolean();
+        AtomicLong seedCount = new AtomicLong();
         try (ExecutorService executor = Executors.newFixedThreadPool(Integer.getInteger("seedThreads", 2))) {
             LongStream.rangeClosed(firstSeed, lastSeed)
                     .forEach(seed -> executor.execute(() -> {
+                        if (isStopped.get()) {
+                            return;
+                        }
+                        seedCount.incrementAndGet();
                         Thread.currentThread().setName("seed-" + seed);
                         try {
                             scenario.accept(seed);
                         } catch (Throwable failure) {
                             failures.put(seed, failure);
+                            if (stopText != null
+                                    && Throwables.getRootCause(failure)
+                                            .toString()
+                                            .contains(stopText)) {
+                                isStopped.set(true);
+                            }
                         }
                     }));
         }
         if (!failures.isEmpty()) {
             throw new AssertionError(
-                    describeFailures(failures, lastSeed - firstSeed + 1),
+                    describeFailures(failures, seedCount.get()),
                     failures.firstEntry().getValue());
         }
     }

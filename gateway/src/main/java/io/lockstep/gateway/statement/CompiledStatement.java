@@ -63,7 +63,9 @@ final class CompiledStatement {
         this.rebinder = rebinder;
         this.requiredPrivilege = getRequiredPrivilege(bound.command());
         Command.Query queryCommand = findQuery(bound.command());
-        this.query = queryCommand == null ? null : new PreparedQuery(catalog, queryCommand.plan(), bound.command() instanceof Command.DeclareCursor);
+        this.query = queryCommand == null
+                ? null
+                : new PreparedQuery(catalog, queryCommand.plan(), bound.command() instanceof Command.DeclareCursor);
         // A page read chooses its index on the loop, which takes too long for a statement of this size.
         boolean isLarge = WorkMeter.getCurrent().isInComputation()
                 && WorkMeter.getCurrent().getTotalUnits() > WorkMeter.BLOCKING_BUDGET_UNITS;

@@ -39,7 +39,7 @@ final class ClusterScenario {
                 .toList();
         AdminClient admin = new AdminClient(workload);
         new VerifyingClient(workload).scheduleNextAudit();
-        workload.faults.injectFaults(workload::nextWriteId, WRITE_DURATION);
+        workload.faults.injectFaults(WRITE_DURATION);
 
         workload.stopped = true;
         workload.faults.healAndWait();

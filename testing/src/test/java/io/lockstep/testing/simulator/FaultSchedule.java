@@ -4,17 +4,17 @@ import io.lockstep.simulation.FaultInjector;
 import io.lockstep.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** Decides when a run injects and heals faults. */
 public final class FaultSchedule {
     private static final Duration FAULT_PHASE = Duration.ofSeconds(8);
-    private static final Duration NEXT_REQUEST_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration NEXT_REQUEST_TIMEOUT = Duration.ofMillis(300);
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final FaultInjector injector;
     private final int timeScale;
+    private long targetRequestCount;
     private boolean hasInjectedFault;
 
     public FaultSchedule(SimulatedCluster cluster) {
@@ -37,11 +37,16 @@ public final class FaultSchedule {
         return hasInjectedFault;
     }
 
+    /** Records the start of a request that a fault should interrupt. */
+    public void recordTargetRequest() {
+        targetRequestCount++;
+    }
+
     /**
      * Runs the simulation for {@link #getDuration}. The cluster is idle most of the time, so a fault at a uniformly random
-     * time would rarely interrupt a request. Each comes at most {@code maxDelay} after {@code requestCount} has grown.
+     * time would rarely interrupt a request. Each comes at most {@code maxDelay} after {@link #recordTargetRequest}.
      */
-    public void injectFaults(LongSupplier requestCount, Duration maxDelay) {
+    public void injectFaults(Duration maxDelay) {
         long endNanos = simulation.nowNanos() + getDuration().toNanos();
         int maxIntervalMillis = timeScale * simulation.random().nextInt(300, 3000);
         while (simulation.nowNanos() < endNanos) {
@@ -50,9 +55,8 @@ public final class FaultSchedule {
                 injector.healAllFaults();
                 continue;
             }
-            long oldCount = requestCount.getAsLong();
-            simulation.tryRunUntil(
-                    () -> requestCount.getAsLong() > oldCount, NEXT_REQUEST_TIMEOUT.multipliedBy(timeScale));
+            long oldCount = targetRequestCount;
+            simulation.tryRunUntil(() -> targetRequestCount > oldCount, NEXT_REQUEST_TIMEOUT.multipliedBy(timeScale));
             simulation.runFor(Duration.ofNanos(simulation.random().nextLong(maxDelay.toNanos())));
             hasInjectedFault = true;
             if (simulation.drawBoolean(0.08)) {

@@ -143,6 +143,7 @@ final class SessionClient {
                 workload.acknowledgedPositions = workload.acknowledgedPositions.merge(position);
             }
         };
+        workload.faults.recordTargetRequest();
         executeStatements(write.toTransaction(), recordOutcome);
     }
 

@@ -77,10 +77,6 @@ final class ShopWorkload {
         }
     }
 
-    long nextWriteId() {
-        return nextWriteId;
-    }
-
     SessionState createEmptySession() {
         PositionVector zero = PositionVector.createUniform(cluster.shardCount(), 0);
         return new SessionState("", zero, zero);

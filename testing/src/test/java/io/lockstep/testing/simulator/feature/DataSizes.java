@@ -1,0 +1,56 @@
+package io.lockstep.testing.simulator.feature;
+
+import io.lockstep.simulation.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The row widths and the catalog size of one run.
+ *
+ * @param keyLength of text in a table's primary key or local index, which may have 8 KiB
+ * @param groupLength of text in a view's group, join and index keys
+ * @param payloadLength of other text
+ */
+record DataSizes(int keyLength, int groupLength, int payloadLength, int unusedTableCount, int unusedViewCount) {
+    /** Slightly below the limit of a view's key, which includes its other columns. */
+    static final int MAX_VIEW_KEY_LENGTH = 250_000;
+
+    static DataSizes drawSizes(Simulation simulation) {
+        return new DataSizes(
+                drawSize(simulation, 300, 8_000),
+                drawSize(simulation, 20_000, simulation.drawElement(List.of(MAX_VIEW_KEY_LENGTH, 2 << 20))),
+                drawSize(simulation, 20_000, 2 << 20),
+                drawSize(simulation, 30, 500),
+                drawSize(simulation, 4, 40));
+    }
+
+    int getRowLength() {
+        return keyLength + groupLength + payloadLength;
+    }
+
+    /** Real nodes have at least 32 times the memory of the largest row. */
+    long computeMinMemoryBytes() {
+        return 64L * getRowLength();
+    }
+
+    List<String> listCatalogStatements() {
+        return Stream.concat(
+                        IntStream.range(0, unusedTableCount)
+                                .mapToObj(index -> "CREATE TABLE unused_" + index
+                                        + " (id bigint PRIMARY KEY, name text, amount bigint)"),
+                        IntStream.range(0, unusedViewCount)
+                                .mapToObj(index ->
+                                        "CREATE MATERIALIZED VIEW unused_view_%d AS SELECT name, sum(amount) FROM unused_%d GROUP BY name"
+                                                .formatted(index, index % unusedTableCount)))
+                .toList();
+    }
+
+    /** Large sizes are rare, because they make a run slow. */
+    private static int drawSize(Simulation simulation, int mediumSize, int largeSize) {
+        if (simulation.drawBoolean(0.05)) {
+            return simulation.random().nextInt(mediumSize, largeSize + 1);
+        }
+        return simulation.drawBoolean(0.25) ? simulation.random().nextInt(1, mediumSize + 1) : 1;
+    }
+}

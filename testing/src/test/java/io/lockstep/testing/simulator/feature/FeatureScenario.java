@@ -1,0 +1,91 @@
+package io.lockstep.testing.simulator.feature;
+
+import com.google.common.collect.Lists;
+import io.lockstep.simulation.Simulation;
+import io.lockstep.testing.simulator.FaultSchedule;
+import io.lockstep.testing.simulator.ScenarioRunner;
+import io.lockstep.testing.simulator.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seeded run of a random subset of the workloads: create the schema, inject faults, heal, and check the final state. */
+final class FeatureScenario {
+    private static final Logger LOG = LoggerFactory.getLogger(FeatureScenario.class);
+    private static final List<Function<WorkloadContext, Workload>> WORKLOADS = List.of(
+            TransactionWorkload::new,
+            BulkWriteWorkload::new,
+            KeyMoveWorkload::new,
+            IndexWorkload::new,
+            SchemaChangeWorkload::new,
+            ConstraintRaceWorkload::new,
+            RefillWorkload::new,
+            SequenceWorkload::new,
+            AdvisoryLockWorkload::new,
+            CursorWorkload::new,
+            ChangeFeedWorkload::new,
+            ViewWorkload::new,
+            BackupWorkload::new,
+            SessionWorkload::new,
+            AdministrationWorkload::new);
+
+    /** A new cluster moves its leaders, which aborts open transactions. */
+    private static final Duration LEADER_BALANCING_DURATION = Duration.ofSeconds(3);
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final FaultSchedule faults;
+    private final WorkloadContext context;
+
+    FeatureScenario(long seed) {
+        simulation = new Simulation(seed);
+        DataSizes sizes = DataSizes.drawSizes(simulation);
+        cluster = new SimulatedCluster(simulation, sizes.computeMinMemoryBytes());
+        faults = new FaultSchedule(cluster);
+        context = new WorkloadContext(cluster, faults, sizes);
+    }
+
+    ScenarioRunner.Result run() {
+        try (context) {
+            cluster.startNodesAndWait();
+            simulation.runFor(LEADER_BALANCING_DURATION);
+            List<Workload> workloads = drawWorkloads();
+            context.sizes.listCatalogStatements().forEach(this::executeDdl);
+            workloads.forEach(workload -> workload.listSchemaStatements().forEach(this::executeDdl));
+            workloads.forEach(Workload::startClients);
+            // Until the first fault, even a transient error fails the run.
+            if (simulation.drawBoolean(0.1)) {
+                simulation.runFor(faults.getDuration());
+            } else {
+                faults.injectFaults(Duration.ofMillis(simulation.drawElement(List.of(3, 20, 100))));
+            }
+            faults.healAndWait();
+            context.stopClientsAndWait();
+            workloads.forEach(Workload::checkFinalState);
+            return new ScenarioRunner.Result(simulation.traceHash(), context.checks);
+        }
+    }
+
+    /** A subset, because workloads exclude states of others: DDL, for example, prevents the resumption of a feed. */
+    private List<Workload> drawWorkloads() {
+        List<Function<WorkloadContext, Workload>> factories = new ArrayList<>(WORKLOADS);
+        Collections.shuffle(factories, simulation.random());
+        List<Workload> workloads = factories.stream()
+                .limit(simulation.random().nextInt(2, 7))
+                .map(factory -> factory.apply(context))
+                .toList();
+        LOG.info(
+                "{}, {}",
+                context.sizes,
+                Lists.transform(workloads, workload -> workload.getClass().getSimpleName()));
+        return workloads;
+    }
+
+    private void executeDdl(String sql) {
+        cluster.executeSql(simulation.drawElement(cluster.nodeIds()), sql);
+    }
+}
