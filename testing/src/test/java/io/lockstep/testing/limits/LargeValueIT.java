@@ -95,8 +95,7 @@ class LargeValueIT {
                 transactionCount,
                 k -> "INSERT INTO documents SELECT " + k + ", i, repeat('x', 1 << 20) FROM generate_series(1, 63) i");
 
-        cluster.runLifecycle(
-                () -> assertThat(cluster.query(0, "SELECT count(*), min(total), max(total) FROM sizes"))
+        runLifecycleAtFullSize(() -> assertThat(cluster.query(0, "SELECT count(*), min(total), max(total) FROM sizes"))
                         .isEqualTo("%d,%d,%d", transactionCount, 63 << 20, 63 << 20),
                 "sizes");
     }
@@ -153,8 +152,7 @@ class LargeValueIT {
         }
         executeWithRetry(0, "UPDATE links SET k = 2 WHERE id = 1");
 
-        cluster.runLifecycle(
-                () -> assertThat(cluster.query(0, "SELECT * FROM large_key WHERE k = 1"))
+        runLifecycleAtFullSize(() -> assertThat(cluster.query(0, "SELECT * FROM large_key WHERE k = 1"))
                         .isEqualTo("1,%d,%d,%d", rowCount, 2 * rowCount, rowCount),
                 "large_key");
     }
@@ -171,6 +169,15 @@ class LargeValueIT {
 
         assertThat(cluster.query(0, "SELECT * FROM pairs WHERE k = 1")).isEqualTo("1,100003,0");
         cluster.finishPhase("a join of 10 billion rows");
+    }
+
+    private static void runLifecycleAtFullSize(SmallCluster.ContentCheck check, String view) throws Exception {
+        if (SmallCluster.IS_FULL_SIZE) {
+            cluster.runLifecycle(check, view);
+        } else {
+            check.run();
+            cluster.finishPhase("writes and reads");
+        }
     }
 
     private static String queryOrGetSqlState(String sql) {

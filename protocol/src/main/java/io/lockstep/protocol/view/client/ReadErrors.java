@@ -33,7 +33,7 @@ final class ReadErrors {
                 ? new SqlError(
                                 failure.sqlState(),
                                 "view \"" + viewName + "\" cannot be maintained: " + failure.message())
-                        .withHint("Correct the data or add resources. The view is then rebuilt automatically.")
+                        .withHint("Correct the data or add resources. An automatic rebuild starts within five minutes.")
                 : error.withDetail("The view is being rebuilt: " + failure.message() + ".");
     }
 }

@@ -97,7 +97,7 @@ final class RoutedRead implements Cancellable {
         } else if (callsByNodeId.containsKey(workingNodeId)) {
             timer = Cancellable.NONE;
         } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
-                || (hasBehindReplica && hasExceededLimit())) {
+                || (!roundReasons.isEmpty() && hasExceededLimit())) {
             fail(createError(hasBehindReplica ? Reason.BEHIND : Reason.UNAVAILABLE, dataflow));
         } else if (!trySend(dataflow)) {
             finishRound(dataflow);
