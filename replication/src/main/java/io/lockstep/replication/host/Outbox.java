@@ -38,14 +38,19 @@ final class Outbox {
                 nodeId,
                 peerLanes.getLane(nodeId, message.groupId()),
                 endpoint.address().endpointId());
-        PendingBatch batch = batches.computeIfAbsent(peer, _ -> new PendingBatch());
-        batch.messages.add(message);
-        batch.payloadBytes += switch (message) {
+        long payloadBytes = switch (message) {
             case Append append -> sumPayloadBytes(append.entries());
             case CopyResponse response -> sumPayloadBytes(response.entries());
             case SnapshotChunk chunk -> chunk.bytes().length;
             default -> 0;
         };
+        if (payloadBytes >= MAX_BATCH_BYTES && batches.containsKey(peer)) {
+            // A peer that lacks the memory for this message must not drop the heartbeats of other groups with it.
+            sendBatch(peer, batches.remove(peer));
+        }
+        PendingBatch batch = batches.computeIfAbsent(peer, _ -> new PendingBatch());
+        batch.messages.add(message);
+        batch.payloadBytes += payloadBytes;
         if (batch.payloadBytes >= MAX_BATCH_BYTES) {
             batches.remove(peer);
             sendBatch(peer, batch);

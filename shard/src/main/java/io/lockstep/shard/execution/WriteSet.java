@@ -133,6 +133,14 @@ public final class WriteSet {
                 : null;
     }
 
+    public void clear() {
+        changes.clear();
+        undoLog.clear();
+        statementStarts.clear();
+        parts = null;
+        sizeBytes = 0;
+    }
+
     public void rollbackTo(int keptStatementCount) {
         if (keptStatementCount >= statementStarts.size()) {
             return;

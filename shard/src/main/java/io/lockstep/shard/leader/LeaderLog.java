@@ -72,6 +72,8 @@ final class LeaderLog {
             rows.shareWideRows(index, payload);
             services.writeSets.forceReserve(writeSet.estimateHeapBytes());
             largeProposals.add(new LargeProposal(index, writeSet.estimateHeapBytes()));
+            // onCommitted refers to the transaction.
+            writeSet.clear();
         }
         commitWaiters.add(new Waiter(index, () -> onCommitted.accept(index)));
     }

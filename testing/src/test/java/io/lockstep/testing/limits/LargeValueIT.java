@@ -82,6 +82,11 @@ class LargeValueIT {
                 0, "UPDATE documents SET body = repeat('y', " + MAX_VALUE_BYTES + ") WHERE k = 2000 AND id = 2000");
         cluster.runLifecycle(
                 () -> assertViewsEqualQueries(views), views.keySet().toArray(String[]::new));
+        if (SmallCluster.IS_FULL_SIZE) {
+            cluster.eraseNode(0);
+            assertViewsEqualQueries(views);
+            cluster.finishPhase("reads after the loss of a disk");
+        }
     }
 
     @Test
@@ -95,7 +100,8 @@ class LargeValueIT {
                 transactionCount,
                 k -> "INSERT INTO documents SELECT " + k + ", i, repeat('x', 1 << 20) FROM generate_series(1, 63) i");
 
-        runLifecycleAtFullSize(() -> assertThat(cluster.query(0, "SELECT count(*), min(total), max(total) FROM sizes"))
+        runLifecycleAtFullSize(
+                () -> assertThat(cluster.query(0, "SELECT count(*), min(total), max(total) FROM sizes"))
                         .isEqualTo("%d,%d,%d", transactionCount, 63 << 20, 63 << 20),
                 "sizes");
     }
@@ -152,7 +158,8 @@ class LargeValueIT {
         }
         executeWithRetry(0, "UPDATE links SET k = 2 WHERE id = 1");
 
-        runLifecycleAtFullSize(() -> assertThat(cluster.query(0, "SELECT * FROM large_key WHERE k = 1"))
+        runLifecycleAtFullSize(
+                () -> assertThat(cluster.query(0, "SELECT * FROM large_key WHERE k = 1"))
                         .isEqualTo("1,%d,%d,%d", rowCount, 2 * rowCount, rowCount),
                 "large_key");
     }

@@ -102,6 +102,15 @@ final class SmallCluster implements AutoCloseable {
         probe.start();
     }
 
+    /** Restarts a node with an empty disk, so that it copies snapshots and checkpoints from the others. */
+    void eraseNode(int nodeId) throws IOException, SQLException {
+        probe.stop();
+        nodes.killNode(nodeId);
+        MoreFiles.deleteDirectoryContents(nodes.getDataDirectory(nodeId), RecursiveDeleteOption.ALLOW_INSECURE);
+        nodes.startStoppedNodes();
+        probe.start();
+    }
+
     /** Asserts that no node has exited and no page read has failed, and prints the page's latency since the last call. */
     void finishPhase(String name) throws Exception {
         assertThat(nodes.getStatus())
