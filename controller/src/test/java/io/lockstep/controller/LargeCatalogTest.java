@@ -2,6 +2,8 @@ package io.lockstep.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -15,7 +17,9 @@ import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.type.SqlType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -86,11 +90,19 @@ class LargeCatalogTest {
 
     @Test
     void everyNodeSharesUnchangedDefinitionsBetweenVersions() {
-        List<Table> before = listCopiesOfTable();
-        cluster.createTable("unrelated");
+        assertStaysSameOnEveryNode(
+                metadata -> metadata.catalog().getTable(table.id()), () -> cluster.createTable("unrelated"));
+    }
 
-        assertThat(listCopiesOfTable())
-                .zipSatisfy(before, (actual, expected) -> assertThat(actual).isSameAs(expected));
+    @Test
+    void everyNodeKeepsTheDefinitionOfADataflowWhoseStateChanges() {
+        View view = cluster.createView("v", Plans.scanTable(table));
+        long dataflowId =
+                cluster.listDataflows(Dataflow.State.ACTIVE).getFirst().id();
+
+        assertStaysSameOnEveryNode(
+                metadata -> metadata.dataflows().get(dataflowId).definition(),
+                () -> cluster.awaitValue(cluster.startChange(new CatalogChange.Drop(view.id()))));
     }
 
     @Test
@@ -128,10 +140,12 @@ class LargeCatalogTest {
         return new CatalogChange.CreateTable(Table.of(0, name, List.of(column), List.of(0)), List.of());
     }
 
-    private List<Table> listCopiesOfTable() {
-        return cluster.members.values().stream()
-                .map(member -> member.view().metadata().catalog().getTable(table.id()))
-                .toList();
+    private void assertStaysSameOnEveryNode(Function<ClusterMetadata, Object> selector, Runnable change) {
+        Map<Integer, Object> current = Maps.transformValues(
+                cluster.members, member -> selector.apply(member.view().metadata()));
+        Map<Integer, Object> before = Map.copyOf(current);
+        change.run();
+        before.forEach((nodeId, expected) -> assertThat(current.get(nodeId)).isSameAs(expected));
     }
 
     private Set<Long> createViews() {

@@ -17,8 +17,6 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
-import io.lockstep.sql.catalog.Catalog;
-import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -82,6 +80,15 @@ final class ClusterFeed {
         publisher.answerHeartbeat(nodeId, heartbeat, upstream.getAgeNanos());
     }
 
+    void onCompleteState(Address sender, ClusterMetadata metadata, Update update) {
+        if (metadata.clusterId() == view.metadata().clusterId()
+                && metadata.version() > view.metadata().version()) {
+            registerAddresses(metadata.nodes().values());
+            publishMetadata(metadata, List.of());
+        }
+        onUpdate(sender, update);
+    }
+
     void onUpdate(Address sender, Update update) {
         if (update.clusterId() != view.metadata().clusterId()) {
             return;
@@ -102,10 +109,6 @@ final class ClusterFeed {
     /** Returns the deltas that were applied. */
     private List<MetadataDelta> applyMetadata(Update update) {
         ClusterMetadata metadata = view.metadata();
-        if (update.metadata() != null) {
-            metadata = shareCatalog(metadata.catalog(), update.metadata());
-            registerAddresses(metadata.nodes().values());
-        }
         List<MetadataDelta> applied = new ArrayList<>();
         for (MetadataDelta delta : update.deltas()) {
             if (delta.version() == metadata.version() + 1) {
@@ -118,15 +121,6 @@ final class ClusterFeed {
             publishMetadata(metadata, applied);
         }
         return applied;
-    }
-
-    /** Prepared statements retain {@code current}, so a catalog that arrives whole must share its memory too. */
-    private static ClusterMetadata shareCatalog(Catalog current, ClusterMetadata received) {
-        Catalog catalog = received.catalog();
-        return received.withSchema(
-                CatalogDelta.computeDifference(current, catalog, catalog.listChangedIds(current))
-                        .applyTo(current),
-                received.dataflows());
     }
 
     private void publishMetadata(ClusterMetadata metadata, List<MetadataDelta> deltas) {

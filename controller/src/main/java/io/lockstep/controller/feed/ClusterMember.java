@@ -37,6 +37,7 @@ public final class ClusterMember {
     private final NodeDescriptor descriptor;
     private final Runnable onJoined;
     private final Endpoint endpoint;
+    private final MetadataDecoder decoder;
     private final long incarnation;
     private final Set<Integer> contactNodeIds;
     private volatile @Nullable Session session;
@@ -62,6 +63,7 @@ public final class ClusterMember {
         Address address = Service.CLUSTER_FEED.addressOn(runtime.nodeId());
         this.endpoint =
                 RpcEndpoint.bind(runtime.network(), address, this::onMessage).endpoint();
+        this.decoder = new MetadataDecoder(endpoint.loop());
         this.incarnation = endpoint.loop().random().nextLong();
         if (storedIdentity != null) {
             storedIdentity.controllerHosts().forEach(this::addContact);
@@ -159,11 +161,26 @@ public final class ClusterMember {
             addContact(leader);
         } else if (message instanceof FeedMessage.JoinRefused refusal && refusal.incarnation() == incarnation) {
             runtime.halt(new IllegalStateException(refusal.reason()));
+        } else if (message instanceof FeedMessage.CompleteState state) {
+            onCompleteState(sender, state);
         } else if (current != null) {
             dispatch(current, sender, message, responder);
-        } else if (message instanceof FeedMessage.Update update) {
-            startSession(sender, update);
         }
+    }
+
+    private void onCompleteState(Address sender, FeedMessage.CompleteState state) {
+        ClusterMetadata known = hasJoined() ? clusterView().metadata() : null;
+        if (known != null && known.version() >= state.update().metadataVersion()) {
+            getSession().feed().onUpdate(sender, state.update());
+            return;
+        }
+        decoder.decode(state.metadata(), known == null ? null : known.catalog(), metadata -> {
+            if (hasJoined()) {
+                getSession().feed().onCompleteState(sender, metadata, state.update());
+            } else {
+                startSession(sender, metadata, state.update());
+            }
+        });
     }
 
     private static void dispatch(Session session, Address sender, Message message, Consumer<Message> responder) {
@@ -182,9 +199,8 @@ public final class ClusterMember {
     }
 
     /** Accepts only metadata that contains this process, so roles never act on a placement older than their disk. */
-    private void startSession(Address sender, FeedMessage.Update update) {
-        ClusterMetadata metadata = update.metadata();
-        if (metadata == null || update.baseCut() == null || !isRegistered(metadata)) {
+    private void startSession(Address sender, ClusterMetadata metadata, FeedMessage.Update update) {
+        if (update.baseCut() == null || !isRegistered(metadata)) {
             return;
         }
         MutableClusterView view = new MutableClusterView(metadata, update.baseCut());

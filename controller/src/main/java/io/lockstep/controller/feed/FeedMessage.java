@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages between the nodes' feeds and the controller. All are idempotent and repeated periodically. */
 public sealed interface FeedMessage extends Message {
     /**
-     * Registers a process. The leader answers with a complete {@link Update}, other nodes with a {@link Redirect}.
+     * Registers a process. The leader answers with a {@link CompleteState}, other nodes with a {@link Redirect}.
      *
      * @param clusterId the cluster that the node's disk belongs to, or 0 for an empty disk
      */
@@ -32,7 +32,7 @@ public sealed interface FeedMessage extends Message {
             implements FeedMessage {}
 
     /**
-     * Brings the receiver to {@code metadataVersion}, by {@code metadata} or {@code deltas}, and then delivers cuts.
+     * Brings the receiver to {@code metadataVersion} by {@code deltas}, and then delivers cuts.
      *
      * @param baseCut the cut {@code baseCutNumber}, if the receiver lacks it
      * @param cuts the cuts after {@code baseCutNumber}, in {@link CutCodec} format
@@ -41,7 +41,7 @@ public sealed interface FeedMessage extends Message {
     record Update(
             long clusterId,
             long metadataVersion,
-            @Nullable ClusterMetadata metadata,
+
             List<MetadataDelta> deltas,
             long baseCutNumber,
             @Nullable Cut baseCut,
@@ -49,6 +49,13 @@ public sealed interface FeedMessage extends Message {
             long ageNanos,
             ViewBacklog viewBacklog)
             implements FeedMessage {}
+
+    /**
+     * An update for a receiver that deltas cannot bring up to date.
+     *
+     * @param metadata the encoded {@link ClusterMetadata}, which may take too long to decode on an event loop
+     */
+    record CompleteState(byte[] metadata, Update update) implements FeedMessage {}
 
     /** Sent straight to the controller by nodes that lead groups, of which there are at most one per shard. */
     record GroupReport(long clusterId, List<Commit> commits, List<Leadership> ledGroups) implements FeedMessage {}

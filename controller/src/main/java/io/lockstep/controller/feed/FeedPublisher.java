@@ -2,6 +2,9 @@ package io.lockstep.controller.feed;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.lockstep.controller.feed.FeedMessage.Heartbeat;
 import io.lockstep.controller.feed.FeedMessage.Update;
 import io.lockstep.controller.state.MetadataDelta;
@@ -10,11 +13,17 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.CutCodec;
 import io.lockstep.protocol.cluster.ViewBacklog;
+import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.codec.Codec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedPublisher {
     private static final long SUBSCRIPTION_NANOS = SECONDS.toNanos(2);
-    private static final int MAX_RETAINED_DELTAS = 128;
+    private static final int MAX_RETAINED_DELTA_ENTRIES = 8192;
+    /** A node repeats its request while it decodes a complete state, and must not get another one each time. */
+    private static final long COMPLETE_STATE_PAUSE_NANOS_PER_BYTE = 500;
+
     private static final int MAX_CATCH_UP_CUTS = 2048;
 
     /** Beyond this count, a node outside the tree gets only the responses to its heartbeats. */
@@ -35,7 +47,10 @@ public final class FeedPublisher {
     private final LongFunction<@Nullable Cut> cutFinder;
     private final Supplier<ViewBacklog> backlogSource;
     private final Map<Integer, Long> expiryNanosByNodeId = new LinkedHashMap<>();
-    private final List<MetadataDelta> recentDeltas = new ArrayList<>();
+    private final Deque<MetadataDelta> recentDeltas = new ArrayDeque<>();
+    private final Set<Integer> completeStateRecipientIds = new HashSet<>();
+    private int recentDeltaEntryCount;
+    private Supplier<byte[]> encodedMetadata;
     private ClusterMetadata metadata;
     private ViewBacklog publishedBacklog = ViewBacklog.EMPTY;
     private Cut latestCut;
@@ -48,6 +63,7 @@ public final class FeedPublisher {
             Supplier<ViewBacklog> backlogSource) {
         this.endpoint = endpoint;
         this.metadata = metadata;
+        this.encodedMetadata = encodeLazily(metadata);
         this.latestCut = latestCut;
         this.cutFinder = cutFinder;
         this.backlogSource = backlogSource;
@@ -61,11 +77,14 @@ public final class FeedPublisher {
         if (heartbeat.treeChild() || expiryNanosByNodeId.size() < MAX_SUBSCRIBERS) {
             subscribe(nodeId);
         }
-        send(nodeId, createUpdate(heartbeat.metadataVersion(), heartbeat.cutNumber(), ageNanos, backlogSource.get()));
+        send(
+                nodeId,
+                heartbeat.metadataVersion(),
+                createUpdate(heartbeat.metadataVersion(), heartbeat.cutNumber(), ageNanos, backlogSource.get()));
     }
 
     public void sendCompleteState(int nodeId) {
-        send(nodeId, createUpdate(-1, -1, 0, backlogSource.get()));
+        send(nodeId, -1, createUpdate(-1, -1, 0, backlogSource.get()));
     }
 
     /** Advances to {@code newMetadata} and {@code newCut}. {@code deltas} lead to the former, or are empty if unknown. */
@@ -77,10 +96,11 @@ public final class FeedPublisher {
         }
         if (previousVersion + deltas.size() != newMetadata.version()) {
             recentDeltas.clear();
+            recentDeltaEntryCount = 0;
         }
-        recentDeltas.addAll(deltas);
-        while (recentDeltas.size() > MAX_RETAINED_DELTAS) {
-            recentDeltas.removeFirst();
+        deltas.forEach(this::retainDelta);
+        if (previousVersion != newMetadata.version()) {
+            encodedMetadata = encodeLazily(newMetadata);
         }
         metadata = newMetadata;
         latestCut = newCut;
@@ -88,12 +108,42 @@ public final class FeedPublisher {
             long nowNanos = endpoint.loop().nowNanos();
             expiryNanosByNodeId.values().removeIf(expiryNanos -> expiryNanos < nowNanos);
             Update update = createUpdate(previousVersion, previousCutNumber, ageNanos, takeUnpublishedBacklog());
-            expiryNanosByNodeId.keySet().forEach(nodeId -> send(nodeId, update));
+            expiryNanosByNodeId.keySet().forEach(nodeId -> send(nodeId, previousVersion, update));
         }
     }
 
-    private void send(int nodeId, Update update) {
-        endpoint.send(Service.CLUSTER_FEED.addressOn(nodeId), update);
+    private void retainDelta(MetadataDelta delta) {
+        recentDeltaEntryCount += delta.countEntries();
+        while (recentDeltaEntryCount > MAX_RETAINED_DELTA_ENTRIES && !recentDeltas.isEmpty()) {
+            recentDeltaEntryCount -= recentDeltas.removeFirst().countEntries();
+        }
+        recentDeltas.add(delta);
+    }
+
+    private static Supplier<byte[]> encodeLazily(ClusterMetadata metadata) {
+        return Suppliers.memoize(() -> Codec.of(ClusterMetadata.class).encode(metadata));
+    }
+
+    /** Adds the complete metadata if the deltas of {@code update} do not start at {@code knownVersion}. */
+    private void send(int nodeId, long knownVersion, Update update) {
+        Address address = Service.CLUSTER_FEED.addressOn(nodeId);
+        if (knownVersion + update.deltas().size() >= update.metadataVersion()) {
+            endpoint.send(address, update);
+        } else if (completeStateRecipientIds.add(nodeId)) {
+            endpoint.loop()
+                    .runBlocking(
+                            encodedMetadata::get,
+                            encoded -> {
+                                endpoint.send(address, new FeedMessage.CompleteState(encoded, update));
+                                endpoint.loop()
+                                        .schedule(
+                                                encoded.length * COMPLETE_STATE_PAUSE_NANOS_PER_BYTE,
+                                                () -> completeStateRecipientIds.remove(nodeId));
+                            },
+                            failure -> {
+                                throw new IllegalStateException("cannot encode the cluster metadata", failure);
+                            });
+        }
     }
 
     /** A backlog can list every dataflow, so it is pushed once, not with each cut. Receivers ignore the empty one. */
@@ -108,16 +158,15 @@ public final class FeedPublisher {
 
     private Update createUpdate(long knownVersion, long knownCutNumber, long ageNanos, ViewBacklog backlog) {
         long missingDeltaCount = Math.max(0, metadata.version() - knownVersion);
-        boolean hasDeltas = missingDeltaCount <= recentDeltas.size();
-        List<MetadataDelta> deltas = hasDeltas
-                ? List.copyOf(recentDeltas.subList(recentDeltas.size() - (int) missingDeltaCount, recentDeltas.size()))
+        List<MetadataDelta> deltas = missingDeltaCount > 0 && missingDeltaCount <= recentDeltas.size()
+                ? ImmutableList.copyOf(Iterables.limit(recentDeltas.reversed(), (int) missingDeltaCount))
+                        .reverse()
                 : List.of();
         List<Cut> cuts = listCutsFrom(knownCutNumber);
         Cut base = cuts.getFirst();
         return new Update(
                 metadata.clusterId(),
                 metadata.version(),
-                hasDeltas ? null : metadata,
                 deltas,
                 base.number(),
                 base.number() > knownCutNumber ? base : null,

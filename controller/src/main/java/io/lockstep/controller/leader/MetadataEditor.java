@@ -3,6 +3,7 @@ package io.lockstep.controller.leader;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
@@ -145,6 +146,7 @@ public final class MetadataEditor {
         if (proposed.version() == previous.version()) {
             return null;
         }
+        Set<Long> existingIds = Sets.filter(changedDataflowIds, previous.dataflows()::containsKey);
         MetadataDelta delta = new MetadataDelta(
                 proposed.version(),
                 settings.equals(previous.settings()) ? null : settings,
@@ -152,12 +154,15 @@ public final class MetadataEditor {
                 listPresent(nodes, changedNodeIds),
                 listAbsent(nodes, changedNodeIds),
                 listPresent(groups, changedGroupIds),
-                listPresent(dataflows, changedDataflowIds),
+                listPresent(dataflows, Sets.difference(changedDataflowIds, existingIds)),
                 listAbsent(dataflows, changedDataflowIds),
                 retainedCut.equals(previous.retainedCut()) ? null : retainedCut,
                 catalog.equals(previous.catalog())
                         ? null
-                        : CatalogDelta.computeDifference(previous.catalog(), catalog, changedRelationIds));
+                        : CatalogDelta.computeDifference(previous.catalog(), catalog, changedRelationIds),
+                listPresent(dataflows, existingIds).stream()
+                        .map(MetadataDelta.DataflowChange::of)
+                        .toList());
         List.of(changedNodeIds, changedGroupIds, changedDataflowIds, changedRelationIds)
                 .forEach(Set::clear);
         return delta;

@@ -1,6 +1,7 @@
 package io.lockstep.controller.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -10,6 +11,7 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import io.lockstep.protocol.cluster.GroupPlacement;
+import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogDelta;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The difference between metadata {@code version - 1} and {@code version}. A null component is unchanged.
  *
  * @param completeCatalog replaces the catalog; only the log entries of release 0.3.0 have one
+ * @param dataflows the new dataflows; in the log entries of release 0.3.0, also the changed ones
  */
 public record MetadataDelta(
         long version,
@@ -34,7 +37,46 @@ public record MetadataDelta(
         List<Dataflow> dataflows,
         List<Long> removedDataflowIds,
         @Nullable Cut retainedCut,
-        @Nullable CatalogDelta catalog) {
+        @Nullable CatalogDelta catalog,
+        List<DataflowChange> dataflowChanges) {
+    /** The mutable part of an existing {@link Dataflow}, whose definition is neither sent nor copied again. */
+    public record DataflowChange(
+            long id,
+            List<List<Integer>> projectorNodeIds,
+            List<List<Integer>> viewNodeIds,
+            long activeFromCut,
+            long retiredAtCut,
+            MergedCuts mergedCuts) {
+        public static DataflowChange of(Dataflow dataflow) {
+            return new DataflowChange(
+                    dataflow.id(),
+                    dataflow.projectorNodeIds(),
+                    dataflow.viewNodeIds(),
+                    dataflow.activeFromCut(),
+                    dataflow.retiredAtCut(),
+                    dataflow.mergedCuts());
+        }
+
+        Dataflow applyTo(Dataflow base) {
+            return new Dataflow(
+                    base.definition(), projectorNodeIds, viewNodeIds, activeFromCut, retiredAtCut, mergedCuts);
+        }
+    }
+
+    public MetadataDelta {
+        // The log entries of release 0.3.0 lack this component.
+        dataflowChanges = Objects.requireNonNullElse(dataflowChanges, List.of());
+    }
+
+    /** Returns a measure of the memory that this delta takes, which is at least 1. */
+    public int countEntries() {
+        return 1
+                + nodes.size()
+                + groups.size()
+                + dataflows.size()
+                + dataflowChanges.size()
+                + (catalog == null ? 0 : catalog.changed().listDefinitions().size());
+    }
 
     public ClusterMetadata applyTo(ClusterMetadata base) {
         checkArgument(base.version() + 1 == version, "delta %s applied to metadata %s", version, base.version());
@@ -75,6 +117,9 @@ public record MetadataDelta(
         DataflowMap result = base;
         for (Dataflow dataflow : dataflows) {
             result = result.plus(dataflow);
+        }
+        for (DataflowChange change : dataflowChanges) {
+            result = result.plus(change.applyTo(requireNonNull(base.get(change.id()))));
         }
         for (long dataflowId : removedDataflowIds) {
             result = result.minus(dataflowId);

@@ -115,7 +115,7 @@ public record ClusterMetadata(
 
     /** Returns the merged cuts of a dataflow. One that no longer exists skips every cut. */
     public MergedCuts getMergedCuts(long dataflowId) {
-        Dataflow dataflow = dataflows.get(dataflowId);
+        Dataflow dataflow = dataflows.findInConstantTime(dataflowId);
         return dataflow == null ? MergedCuts.NONE.openAt(0) : dataflow.mergedCuts();
     }
 

@@ -2,11 +2,16 @@ package io.lockstep.protocol.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ForwardingMap;
 import io.lockstep.runtime.codec.EncodedAs;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 
@@ -23,6 +28,10 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
 
     private final TreePMap<Long, Dataflow> byId;
     private final TreePSet<RelationKey> relationKeys;
+
+    /** Built on first use. Every replica looks itself up at every cut, which a tree would make a tenth of its idle cost. */
+    private final Supplier<Long2ObjectMap<Dataflow>> hashIndex =
+            Suppliers.memoize(() -> new Long2ObjectOpenHashMap<>(delegate()));
 
     public DataflowMap(Map<Long, Dataflow> dataflows) {
         this(
@@ -47,6 +56,12 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
         return dataflow == null
                 ? this
                 : new DataflowMap(byId.minus(dataflowId), relationKeys.minus(new RelationKey(dataflow)));
+    }
+
+    /** Like {@link #get}, for callers that visit all their dataflows. */
+    @Nullable
+    Dataflow findInConstantTime(long dataflowId) {
+        return hashIndex.get().get(dataflowId);
     }
 
     /** Returns the dataflows of a table or view, in every state. */

@@ -42,7 +42,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             List<User> users,
             List<TableLock> tableLocks,
             int semanticsVersion) {
-        List<CatalogObject> listDefinitions() {
+        public List<CatalogObject> listDefinitions() {
             return ImmutableList.copyOf(Iterables.concat(tables, views, indexes, sequences));
         }
     }

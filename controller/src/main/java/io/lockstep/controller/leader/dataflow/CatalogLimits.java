@@ -7,11 +7,15 @@ import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.Index;
+import io.lockstep.sql.catalog.View;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the schema changes after which the catalog or the dataflows would not fit the smallest node. */
 final class CatalogLimits {
@@ -34,16 +38,19 @@ final class CatalogLimits {
     }
 
     private final MetadataEditor metadata;
-    private Size total;
+    /** Measured at the first schema change, so that it does not delay a new leader. */
+    private @Nullable Size total;
 
     CatalogLimits(MetadataEditor metadata) {
         this.metadata = metadata;
-        total = measureGrowth(Catalog.EMPTY, metadata.catalog());
     }
 
     /** Checks a successor of the current catalog. One that is already above a limit may always shrink. */
     void checkChange(Catalog next) {
         Size growth = measureGrowth(metadata.catalog(), next);
+        if (total == null) {
+            total = measureCatalog(metadata.catalog());
+        }
         Size size = total.plus(growth);
         long maxBytes = Math.min(MAX_CATALOG_BYTES, findLeastMemoryBytes(_ -> true) / NODE_BYTES_PER_CATALOG_BYTE);
         if (growth.bytes() > 0 && size.bytes() > maxBytes) {
@@ -59,7 +66,9 @@ final class CatalogLimits {
 
     /** Must precede the replacement of the current catalog by {@code next}. */
     void recordChange(Catalog next) {
-        total = total.plus(measureGrowth(metadata.catalog(), next));
+        if (total != null) {
+            total = total.plus(measureGrowth(metadata.catalog(), next));
+        }
     }
 
     private long findLeastMemoryBytes(Predicate<ClusterNode> filter) {
@@ -80,14 +89,26 @@ final class CatalogLimits {
     }
 
     private static Size measureRelations(Catalog catalog, Set<Integer> ids) {
-        Catalog relations =
-                catalog.retainRelations(ids).withVersion(0).withUsers(List.of()).withTableLocks(List.of());
-        return new Size(
-                Codec.of(Catalog.class).encode(relations).length,
-                ids.stream()
-                        .mapToLong(id ->
-                                DataflowSpec.listRequiredIndexIds(catalog, id).size())
-                        .sum());
+        return new Size(countEncodedBytes(catalog.retainRelations(ids)), countDataflows(catalog, ids.stream()));
+    }
+
+    private static Size measureCatalog(Catalog catalog) {
+        Stream<Integer> relationIds = Stream.concat(
+                catalog.views().stream().map(View::id),
+                catalog.indexes().stream().map(Index::relationId));
+        return new Size(countEncodedBytes(catalog), countDataflows(catalog, relationIds.distinct()));
+    }
+
+    private static long countEncodedBytes(Catalog catalog) {
+        return Codec.of(Catalog.class)
+                .encode(catalog.withVersion(0).withUsers(List.of()).withTableLocks(List.of()))
+                .length;
+    }
+
+    private static long countDataflows(Catalog catalog, Stream<Integer> relationIds) {
+        return relationIds
+                .mapToLong(id -> DataflowSpec.listRequiredIndexIds(catalog, id).size())
+                .sum();
     }
 
     private static SqlException createError(String problem, long limit) {
