@@ -31,7 +31,20 @@ Flyway inserts history row *n* on a second connection while migration *n* is ope
 | --- | --- |
 | Lock each table separately | Allows deadlocks, and adds work to every write |
 | Exempt the history table by name | Helps one tool under its default name |
-| At the idle timeout, release the lock but abort only when another owner uses a related table | Chosen |
+| At the idle timeout, release the lock but abort only when another owner uses a related table | Chosen for 0.3.0 |
 
-The other transaction is then ordered before the suspended one, which had not accessed its tables. Such a migration still waits
-5 s. The common path gains one test for an empty map.
+That broke `FOR UPDATE`, and [locks on table groups](locks.md) have replaced it.
+
+## Whole or not at all
+
+0.3.0 committed only the DDL of 21 of 300 migrations while other sessions altered unrelated tables. A plan can bring a schema version to a
+shard's log before its node has that catalog, and the shard took every such difference as a conflict. It now waits for the catalog.
+The other orders could also fail after their first irreversible step: by a second check of a constraint, a cancellation or `wait_timeout`.
+
+| Option for rows that precede DDL on their table | Verdict |
+| --- | --- |
+| Check more, then commit the rows, then the DDL | A violating write or a `CREATE TABLE` of another session can still come in between |
+| Publish the DDL provisionally, let the open shard transactions adopt it, check, commit the rows, confirm | Chosen. Other writers of the altered table wait during the second check |
+
+We first assumed that a compensation rarely fails. In the simulator, a concurrent `ALTER` failed the rows and also prevented the undo
+in the first migration that we tried. A table lock therefore pins the definitions that an undo, or rows that commit last, depend on.

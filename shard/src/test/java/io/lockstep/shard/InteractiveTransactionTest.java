@@ -166,6 +166,15 @@ class InteractiveTransactionTest {
     }
 
     @Test
+    void commitWaitsForASchemaVersionThatReachedTheLogBeforeTheNode() {
+        cluster.applyUnpublishedDdl("ALTER TABLE history ADD note text");
+        cluster.commit(1, "INSERT INTO history VALUES (1)");
+        cluster.simulation.schedule(Duration.ofSeconds(1).toNanos(), () -> cluster.applyDdl("DROP TABLE history"));
+
+        assertThat(commit().error()).isNull();
+    }
+
+    @Test
     void continuesAfterAStalePlanIsReplaced() {
         List<ShardStatement> stale = cluster.prepareAll("INSERT INTO history VALUES (1)");
         cluster.applyDdl("ALTER TABLE history ADD note text");

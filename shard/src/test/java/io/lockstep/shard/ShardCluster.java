@@ -138,6 +138,11 @@ final class ShardCluster {
         applyChange(((Command.Ddl) analyze(sql)).change());
     }
 
+    /** Changes the schema of later plans. The nodes learn of it with the next published change. */
+    void applyUnpublishedDdl(String sql) {
+        catalog = catalog.apply(((Command.Ddl) analyze(sql)).change());
+    }
+
     void applyChange(CatalogChange change) {
         catalog = catalog.apply(change);
         view.publishMetadata(createMetadata());
