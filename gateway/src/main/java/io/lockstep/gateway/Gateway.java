@@ -119,7 +119,7 @@ public final class Gateway {
 
     private long computeStatementCacheBytes() {
         return Math.clamp(
-                resources.memory().operators().getCapacityBytes() / backends.length,
+                resources.memory().operators().getCapacityBytes() / 2 / backends.length,
                 MIN_STATEMENT_CACHE_BYTES,
                 MAX_STATEMENT_CACHE_BYTES);
     }

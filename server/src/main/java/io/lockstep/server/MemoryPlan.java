@@ -119,7 +119,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
             return switch (pool) {
                 case SESSIONS -> Math.max(heapBytes() / 6, 32L << 20);
                 case WIDE_ROWS -> Math.max(heapBytes() / 9, 16L << 20);
-                case COMPUTATIONS -> heapBytes() * 2 / 9;
+                case COMPUTATIONS -> Math.min(heapBytes() * 2 / 9, reserveBytes());
                 case LARGE_ARRAYS, WRITE_SETS -> heapBytes() / 5;
                 case PROJECTOR_CUTS -> getBudget(Role.PROJECTOR) / 4;
                 case PROJECTOR_SCAN_PAGES -> getBudget(Role.PROJECTOR) / 8;

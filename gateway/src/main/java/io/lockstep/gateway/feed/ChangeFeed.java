@@ -1,5 +1,6 @@
 package io.lockstep.gateway.feed;
 
+import io.lockstep.pgwire.SessionMemory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -44,6 +45,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
 
     private final Session session;
     private final Lane lane;
+private final SessionMemory.Allocation queueMemory;
     private final Command.Subscribe command;
     private final RelationVersion version;
     private final StreamSubscriber subscriber;
@@ -70,6 +72,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         this.session = session;
         this.command = command;
         lane = session.lane();
+queueMemory = session.connection().memory().createAllocation("the queued changes of a feed");
         version = requireNonNull(RelationVersion.find(catalog, command.relationId()));
         checkedCatalogVersion = catalog.version();
         startNanos = lane.loop().nowNanos();
@@ -108,12 +111,14 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
             progressTimer.cancel();
             listeners.forEach(Cancellable::cancel);
             subscriber.close();
+queueMemory.release();
             releaseDataflow();
         }
     }
 
     @Override
     public void onFramesAvailable() {
+countQueuedFrames();
         deliverRows();
     }
 
@@ -150,7 +155,19 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         });
     }
 
-    private void deliverRows() {
+    /** Frames arrive even while the client does not read, so a feed that does not fit stops receiving at once. */
+private void countQueuedFrames() {
+try {
+queueMemory.resize(stream == null || isClosed ? 0 : stream.subscription().getQueuedBytes());
+} catch (SqlException e) {
+failure = e.error();
+requireNonNull(stream).subscription().close();
+stream = null;
+queueMemory.release();
+}
+}
+
+private void deliverRows() {
         PageRequest pending = request;
         if (pending == null || isClosed) {
             return;
@@ -181,6 +198,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         Frame frame;
         while (rows.isEmpty() && (frame = open.subscription().peek()) != null && frame.cut() <= latestCut) {
             open.subscription().poll();
+queueMemory.resize(open.subscription().getQueuedBytes());
             open.decoder().decodeFrame(frame, rows);
             completedCut = frame.isLast() ? frame.cut() : NO_CUT;
             session.token().addCut(frame.cut());

@@ -84,7 +84,11 @@ public final class Subscription {
         return frame;
     }
 
-    public void close() {
+    public long getQueuedBytes() {
+return queuedBytes;
+}
+
+public void close() {
         if (!isClosed) {
             isClosed = true;
             frames.clear();
