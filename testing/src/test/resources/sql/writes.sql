@@ -78,3 +78,9 @@ SELECT *, currval(pg_get_serial_sequence('ticket', 'id')) FROM ticket ORDER BY i
 UPDATE ticket SET n = DEFAULT;
 SELECT n FROM ticket ORDER BY n;
 DROP TABLE account, entry, document, ticket;
+CREATE TABLE grandparent (k int PRIMARY KEY);
+CREATE TABLE parent (k int PRIMARY KEY REFERENCES grandparent);
+CREATE TABLE child (k int PRIMARY KEY REFERENCES parent);
+INSERT INTO child VALUES (1);
+SELECT * FROM child WHERE k = 1;
+DROP TABLE grandparent, parent, child;

@@ -1,11 +1,11 @@
 package io.lockstep.gateway.feed;
 
-import io.lockstep.pgwire.SessionMemory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -45,7 +45,7 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
 
     private final Session session;
     private final Lane lane;
-private final SessionMemory.Allocation queueMemory;
+    private final SessionMemory.Allocation queueMemory;
     private final Command.Subscribe command;
     private final RelationVersion version;
     private final StreamSubscriber subscriber;
@@ -72,7 +72,7 @@ private final SessionMemory.Allocation queueMemory;
         this.session = session;
         this.command = command;
         lane = session.lane();
-queueMemory = session.connection().memory().createAllocation("the queued changes of a feed");
+        queueMemory = session.connection().memory().createAllocation("the queued changes of a feed");
         version = requireNonNull(RelationVersion.find(catalog, command.relationId()));
         checkedCatalogVersion = catalog.version();
         startNanos = lane.loop().nowNanos();
@@ -111,14 +111,14 @@ queueMemory = session.connection().memory().createAllocation("the queued changes
             progressTimer.cancel();
             listeners.forEach(Cancellable::cancel);
             subscriber.close();
-queueMemory.release();
+            queueMemory.release();
             releaseDataflow();
         }
     }
 
     @Override
     public void onFramesAvailable() {
-countQueuedFrames();
+        countQueuedFrames();
         deliverRows();
     }
 
@@ -156,18 +156,19 @@ countQueuedFrames();
     }
 
     /** Frames arrive even while the client does not read, so a feed that does not fit stops receiving at once. */
-private void countQueuedFrames() {
-try {
-queueMemory.resize(stream == null || isClosed ? 0 : stream.subscription().getQueuedBytes());
-} catch (SqlException e) {
-failure = e.error();
-requireNonNull(stream).subscription().close();
-stream = null;
-queueMemory.release();
-}
-}
+    private void countQueuedFrames() {
+        try {
+            queueMemory.resize(
+                    stream == null || isClosed ? 0 : stream.subscription().getQueuedBytes());
+        } catch (SqlException e) {
+            failure = e.error();
+            requireNonNull(stream).subscription().close();
+            stream = null;
+            queueMemory.release();
+        }
+    }
 
-private void deliverRows() {
+    private void deliverRows() {
         PageRequest pending = request;
         if (pending == null || isClosed) {
             return;
@@ -198,7 +199,7 @@ private void deliverRows() {
         Frame frame;
         while (rows.isEmpty() && (frame = open.subscription().peek()) != null && frame.cut() <= latestCut) {
             open.subscription().poll();
-queueMemory.resize(open.subscription().getQueuedBytes());
+            queueMemory.resize(open.subscription().getQueuedBytes());
             open.decoder().decodeFrame(frame, rows);
             completedCut = frame.isLast() ? frame.cut() : NO_CUT;
             session.token().addCut(frame.cut());

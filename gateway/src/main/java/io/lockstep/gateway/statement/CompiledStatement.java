@@ -3,6 +3,7 @@ package io.lockstep.gateway.statement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.lockstep.gateway.query.PageRead;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.write.PreparedWrite;
@@ -185,6 +186,7 @@ final class CompiledStatement {
         for (Plan.Scan scan : Plans.getScans(plan)) {
             if (scan instanceof Plan.TableScan(Table table, var _)) {
                 ShardPlan.listRelatedTables(complete, table.id()).forEach(related -> ids.add(related.id()));
+                ids.addAll(Ints.asList(ShardPlan.listLockGroup(complete, table.id())));
             } else if (scan instanceof Plan.ViewScan view && ids.add(view.viewId())) {
                 addUsedRelationIds(complete, complete.getView(view.viewId()).plan(), ids);
             }

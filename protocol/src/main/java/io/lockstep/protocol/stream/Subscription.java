@@ -85,10 +85,10 @@ public final class Subscription {
     }
 
     public long getQueuedBytes() {
-return queuedBytes;
-}
+        return queuedBytes;
+    }
 
-public void close() {
+    public void close() {
         if (!isClosed) {
             isClosed = true;
             frames.clear();
