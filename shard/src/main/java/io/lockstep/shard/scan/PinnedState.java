@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** A shard's rows at one index: a later snapshot of the store, plus the before images of the entries in between. */
 final class PinnedState {
     private static final int LOG_READ_BYTES = 1 << 20;
+    /** The state of a recent cut does not wait for those of old ones. */
+    private static final int MAX_UNQUEUED_ENTRY_COUNT = 256;
+
     private static final int UNDO_OVERHEAD_BYTES = 128;
 
     private static final int MAX_ACTIVE_SCANS = 256;
@@ -39,6 +42,7 @@ final class PinnedState {
     private final EventLoop loop;
     private final ShardStore store;
     private final UndoBudget budget;
+    private final UndoReadQueue<PinnedState> reads;
     /** Written only before {@link #ready} is set. */
     private final NavigableMap<byte[], Optional<byte[]>> beforeImages = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -52,10 +56,11 @@ final class PinnedState {
     private boolean closed;
     private long lastUseNanos;
 
-    PinnedState(EventLoop loop, ShardStore store, UndoBudget budget) {
+    PinnedState(EventLoop loop, ShardStore store, UndoBudget budget, UndoReadQueue<PinnedState> reads) {
         this.loop = loop;
         this.store = store;
         this.budget = budget;
+        this.reads = reads;
         this.lastUseNanos = loop.nowNanos();
     }
 
@@ -79,9 +84,18 @@ final class PinnedState {
             runDeferredScans();
             return;
         }
+        if (toIndex - fromIndex < MAX_UNQUEUED_ENTRY_COUNT) {
+            readUndoPage(shardId, group, fromIndex, toIndex, () -> {});
+        } else {
+            reads.submit(this, onFinished -> readUndoPage(shardId, group, fromIndex, toIndex, onFinished));
+        }
+    }
+
+    private void readUndoPage(int shardId, ReplicatedGroup group, long fromIndex, long toIndex, Runnable onFinished) {
         group.readEntries(fromIndex, toIndex, LOG_READ_BYTES, entries -> {
             if (closed || entries.isEmpty()) {
                 close();
+                onFinished.run();
                 return;
             }
             entries.forEach(entry -> store.largeArrays().retain(entry.payload()));
@@ -92,6 +106,7 @@ final class PinnedState {
                         if (!closed) {
                             budget.charge(this, byteCount);
                         }
+                        onFinished.run();
                         loadUndo(shardId, group, entries.getLast().index() + 1, toIndex);
                     },
                     store::haltOnFailure);
@@ -194,6 +209,7 @@ final class PinnedState {
     void close() {
         closed = true;
         budget.release(this);
+        reads.cancel(this);
         runDeferredScans();
         releaseIfUnused();
     }

@@ -36,6 +36,7 @@ public final class ScanService {
     private final Supplier<AppliedState> state;
     private final RecentPageReader recentPages;
     private final Map<Long, PinnedState> pinsByIndex = new TreeMap<>();
+    private final UndoReadQueue<PinnedState> undoReads = new UndoReadQueue<>();
     private boolean closed;
 
     public ScanService(
@@ -121,7 +122,7 @@ public final class ScanService {
                         .min(Comparator.comparing(PinnedState::isHeld).thenComparingLong(PinnedState::lastUseNanos))
                         .ifPresent(PinnedState::close);
             }
-            pin = new PinnedState(loop, store, budget);
+            pin = new PinnedState(loop, store, budget, undoReads);
             pinsByIndex.put(index, pin);
             pin.load(index, state.get(), group, writer);
         }

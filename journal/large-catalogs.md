@@ -1,0 +1,35 @@
+# Large catalogs
+
+In 0.3.0, 800 `CREATE TABLE` statements ended a node of 1 GiB, and a cold start with 200 views caused 65 controller elections in 160 s.
+Each schema change copied, validated, logged and sent the whole catalog, each cached statement kept its own decoded copy, and each
+rebuild planned every view. All figures below are from three nodes of 1 GiB on one overloaded machine.
+
+| Option | Verdict |
+| --- | --- |
+| Clear the statement cache at each schema change | Prepared statements still keep copies, and each change stays linear. Not built |
+| Send deltas, and keep plain lists | Versions share definitions, but each has its own arrays, and look-ups by name stay linear. Not built |
+| **Persistent sorted maps (PCollections) with indexes by name and dependency** | They iterate in a fixed order. 5,000 tables took 30 s, and the last thousand no longer than the second |
+
+The maps have no structural comparison, so a version records which ids its last update changed. Validation, deltas and build plans
+start from those ids. A compiled statement keeps only the relations that it uses. Prepared statements of 68 and 238 characters took
+2.8 and 8.8 kB, which the cache rounds up to 2 KiB and 32 bytes per character.
+
+At the limits of such a node, 18,211 tables and 1,024 views, the live heap was 120 to 134 MB. With 5,000 and 500 it was 52 to 66 MB.
+
+## What the first design missed
+
+`LargeCatalogIT` passed at full size. Deleting the projectors' stores of a cluster at the limits then found more:
+
+- A delta carried the definition of each dataflow whose merged cuts changed, and a lagging node got one complete catalog per heartbeat.
+  Deltas now carry only the mutable part. Complete metadata is rate-limited, and is encoded and decoded off the event loop.
+- Measuring the catalog's size in the leader's constructor cost three elections at each start. It now happens at the first schema change.
+- 1,024 start cuts displaced each other among a shard's 64 pins, and each new pin started a log read. Those reads now queue.
+
+The first narrowed statement catalog also lacked tables that the lock groups need, which the random statement tests found.
+
+## What still grows with the views
+
+Every dataflow takes a step and sends an empty frame for every cut, and every replica appears in five heartbeats per second. With 500 idle
+views and 110 cuts per second, a node used 2.1 to 2.6 cores at first. It used 0.7 to 1.0 once view replicas stopped logging empty frames and
+visiting each other's work, and 0.2 without writes. A shared watermark for idle streams would remove the rest, but it changes how
+page reads, retention and checkpoints find a replica's cut. It was not built.
