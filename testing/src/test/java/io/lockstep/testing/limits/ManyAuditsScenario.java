@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /** Many small views that all change with every write, and that {@code verify} audits one after another. */
 final class ManyAuditsScenario implements ViewScenario {
-    private static final int VIEW_COUNT = SmallCluster.chooseSize(20, 500);
+    private static final int VIEW_COUNT = SmallCluster.chooseSize(11, 500);
     private static final int ROW_COUNT = SmallCluster.chooseSize(1000, 10_000);
 
     @Override

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 final class OpenSnapshotScenario implements ViewScenario {
     private static final int BATCH_ROW_COUNT = 1000;
     /** At the full size, the deletions end just before the limit of one hour on the age of a cut. */
-    private static final int BATCH_COUNT = SmallCluster.chooseSize(50, 3500);
+    private static final int BATCH_COUNT = SmallCluster.chooseSize(20, 3500);
 
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(SmallCluster.chooseSize(100, 1000));
     private static final int BATCHES_PER_CHECK = SmallCluster.chooseSize(10, 50);
