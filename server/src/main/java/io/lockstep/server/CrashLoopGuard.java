@@ -88,6 +88,9 @@ final class CrashLoopGuard implements ReplicaAdmission {
     private final Supplier<List<ReplicaProgress>> localProgress;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<Integer, Decision> decisionsByIndexId = new ConcurrentHashMap<>();
+    /** Dataflows that stay quarantined while a rebuild replaces them, because they would replay the fatal input. */
+    private final Map<Long, Decision> decisionsByDataflowId = new ConcurrentHashMap<>();
+
     private final Map<Integer, Suspect> suspectsByIndexId = new TreeMap<>();
     private final Map<Integer, Integer> crashCounts;
 
@@ -125,7 +128,8 @@ final class CrashLoopGuard implements ReplicaAdmission {
 
     @Override
     public Decision getDecision(DataflowDefinition definition) {
-        return getIndexDecision(definition.indexId());
+        Decision decision = getIndexDecision(definition.indexId());
+        return decisionsByDataflowId.getOrDefault(definition.id(), decision);
     }
 
     @Override
@@ -170,6 +174,9 @@ final class CrashLoopGuard implements ReplicaAdmission {
     private void onTick() {
         long nowNanos = loop.nowNanos();
         clearStableSuspects(nowNanos);
+        if (decisionsByDataflowId.keySet().removeIf(this::hasRecoveredElsewhere)) {
+            listeners.forEach(Runnable::run);
+        }
         Optional<Integer> nextIndexId = listLocalIndexIds()
                 .filter(indexId -> !isAdmitted(indexId)
                         && !suspectsByIndexId.containsKey(indexId)
@@ -190,6 +197,22 @@ final class CrashLoopGuard implements ReplicaAdmission {
         if (failedStartCount > 0 || !crashCounts.isEmpty()) {
             loop.schedule(TICK_NANOS, this::onTick);
         }
+    }
+
+    private void admitIndex(int indexId) {
+        if (getIndexDecision(indexId) instanceof Quarantine quarantine) {
+            cluster.metadata().dataflows().values().stream()
+                    .filter(dataflow -> dataflow.indexId() == indexId && !hasRecoveredElsewhere(dataflow.id()))
+                    .forEach(dataflow -> decisionsByDataflowId.put(dataflow.id(), quarantine));
+        }
+        decisionsByIndexId.put(indexId, new Run());
+    }
+
+    private boolean hasRecoveredElsewhere(long dataflowId) {
+        Dataflow dataflow = cluster.metadata().dataflows().get(dataflowId);
+        return dataflow != null
+                && dataflow.state() == Dataflow.State.ACTIVE
+                && !cluster.viewBacklog().failures().containsKey(dataflowId);
     }
 
     private void addSuspect(int indexId) {
@@ -260,7 +283,7 @@ final class CrashLoopGuard implements ReplicaAdmission {
                 written -> {
                     isWriting = false;
                     storedHistory = written;
-                    written.suspectIndexIds().forEach(indexId -> decisionsByIndexId.put(indexId, new Run()));
+                    written.suspectIndexIds().forEach(this::admitIndex);
                     listeners.forEach(Runnable::run);
                     storeHistory();
                 },

@@ -4,15 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterSettings;
-import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.MutableClusterView;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.Plan;
@@ -30,7 +31,7 @@ class CrashLoopGuardTest {
 
     private final Simulation simulation = new Simulation(1);
     private final Cut cut = Cut.createEmpty(10, 0, 0, 1);
-    private final ClusterView cluster = new MutableClusterView(createMetadata(), cut);
+    private final MutableClusterView cluster = new MutableClusterView(createMetadata(), cut);
     private CrashLoopGuard guard;
     private boolean isIndexFatal;
     private int crashCount;
@@ -63,6 +64,20 @@ class CrashLoopGuardTest {
                 runFor(STEP);
             }
         }
+    }
+
+    @Test
+    void dataflowThatHasFailedEverywhereIsNotReplayedAfterItsQuarantine() {
+        isIndexFatal = true;
+        restartNode();
+        runFor(Duration.ofSeconds(20));
+        int previousCrashCount = crashCount;
+
+        cluster.publishViewBacklog(new ViewBacklog(
+                cut.number(), 1, List.of(), Map.of((long) FATAL_INDEX_ID, ReplicaFailures.create("quarantined"))));
+        runFor(Duration.ofMinutes(5));
+
+        assertThat(crashCount).isEqualTo(previousCrashCount);
     }
 
     private void restartNode() {

@@ -72,7 +72,7 @@ final class LeaderLog {
             rows.shareWideRows(index, payload);
             services.writeSets.forceReserve(writeSet.estimateHeapBytes());
             largeProposals.add(new LargeProposal(index, writeSet.estimateHeapBytes()));
-            // onCommitted refers to the transaction.
+            // Otherwise onCommitted would keep the rows reachable beside their copy in the entry.
             writeSet.clear();
         }
         commitWaiters.add(new Waiter(index, () -> onCommitted.accept(index)));
