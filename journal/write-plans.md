@@ -47,6 +47,12 @@ These alternatives were weighed by reasoning and not built:
 - Keeping a statement with dependent rows or a key assignment out of bulk writes is simpler, but limits it to 10,000 keys.
   Instead, the gateway sorts up to 4 MiB of such rows by key, and ends batches between keys.
 
+The first fix lowered two limits, which a review found with probes. A key assignment that no query can predict (an upsert, or a
+volatile `UPDATE`) stayed in its transaction and failed at 12,000 keys. It is now one transaction up to 8,192 keys and a bulk write
+beyond; an exact refusal at any size would need a spooled input and a dry run. A conditional upsert of 60,000 rows of 600 bytes under
+one key was kept in one batch, which exceeded 64 MiB. The gateway cannot know the size of the old rows, so it now halves a batch that
+the shard refuses for its size.
+
 A wrong guess: on three nodes of 1 GB on a busy machine, an `INSERT` of 700,000 rows that all reference the last one failed with `40001`
 in two of two runs, and the decoded rows of the deferred checks were blamed. With checks that share the write set's bytes, it still
 failed in three of six runs, and without any deferred check in one of three. The logs showed an election at the time of the commit and

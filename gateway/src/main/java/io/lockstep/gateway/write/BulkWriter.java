@@ -168,6 +168,10 @@ final class BulkWriter {
             if (failure == null) {
                 committedRowCount += result.statements().getFirst().rowCount();
             }
+            if (failure != null && requeueHalves(batch, failure)) {
+                completeBatch(batch, null);
+                return;
+            }
             if (failure == null || !isRetryable(failure) || attempt == MAX_ATTEMPT_COUNT || error != null) {
                 completeBatch(batch, failure);
                 return;
@@ -182,6 +186,23 @@ final class BulkWriter {
                         }
                     });
         });
+    }
+
+    /** Divides a batch that was enlarged to keep a key whole, if it has exceeded the size limit of a transaction. */
+    private boolean requeueHalves(Batch batch, SqlError failure) {
+        if (!failure.sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED)
+                || maxRunBytes == 0
+                || batch.rows.rowCount() < 2
+                || batch.rows.sizeBytes() <= session.lane().resources().tuning().bulkBatchBytes()) {
+            return false;
+        }
+        queue.addAll(
+                0,
+                batch.rows.splitInHalves().stream()
+                        .map(half -> new Batch(batch.shardId, half))
+                        .toList());
+        pendingBytes += batch.rows.sizeBytes();
+        return true;
     }
 
     private CompletableFuture<Void> replan(long staleVersion) {

@@ -6,6 +6,7 @@ import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.TuningConfig;
@@ -18,8 +19,10 @@ import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -35,6 +38,11 @@ final class RowStreamWriter {
     private static final int UNITS_PER_ROW = 1000;
 
     private static final long BUFFER_BYTES = 4 << 20;
+
+    /** With {@link #MAX_TRANSACTION_BYTES_PER_KEY}, the size of a bulk write that safely fits into one transaction. */
+    private static final int MAX_TRANSACTION_KEY_COUNT = 8192;
+
+    private static final long MAX_TRANSACTION_BYTES_PER_KEY = TuningConfig.DEFAULT.bulkBatchBytes();
 
     private record KeyedRow(ByteKey shardKey, Object[] values) {}
 
@@ -67,7 +75,7 @@ final class RowStreamWriter {
         this.parameters = parameters;
         this.upsertKeys = session.settings().isPerKey() ? write.createUpsertKeys() : null;
         this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
-        this.allowsBulk = session.settings().isPerKey() && !write.returnsRows() && write.canCheckKeyChanges();
+        this.allowsBulk = session.settings().isPerKey() && !write.returnsRows();
         TuningConfig tuning = session.lane().resources().tuning();
         this.maxBufferedRows = allowsBulk && !session.transaction().isInBlock()
                 ? tuning.autocommitBufferRows()
@@ -98,9 +106,12 @@ final class RowStreamWriter {
         memory.release();
         BulkWriter bulk = bulkWriter;
         if (bulk == null) {
-            return canStartBulkWrite() && buffer.size() >= maxBufferedRows
-                    ? startBulkWrite().thenCompose(_ -> finish())
-                    : finishInTransaction();
+            if (!canStartBulkWrite() || buffer.size() < maxBufferedRows) {
+                return finishInTransaction();
+            }
+            return !write.canCheckKeyChanges() && fitsOneTransaction()
+                    ? commitBufferInOneTransaction()
+                    : startBulkWrite().thenCompose(_ -> finish());
         }
         return bulk.finish().thenCompose(_ -> session.token().awaitVisibility()).thenApply(_ -> {
             session.transaction().recordEarlyCommit();
@@ -142,8 +153,8 @@ final class RowStreamWriter {
         }
         buffer.add(new KeyedRow(shardKey, values));
         bufferedBytes += ShardStatement.estimateBytes(values);
-        if (bufferedBytes < BUFFER_BYTES
-                && (buffer.size() < maxBufferedRows || (keepsKeysWhole && canStartBulkWrite()))) {
+        boolean defersBulkWrite = canStartBulkWrite() && (keepsKeysWhole || !write.canCheckKeyChanges());
+        if (bufferedBytes < BUFFER_BYTES && (buffer.size() < maxBufferedRows || defersBulkWrite)) {
             return Futures.DONE;
         }
         if (canStartBulkWrite()) {
@@ -155,6 +166,26 @@ final class RowStreamWriter {
 
     private boolean canStartBulkWrite() {
         return allowsBulk && !hasUncheckedDuplicates;
+    }
+
+    private boolean fitsOneTransaction() {
+        Map<ByteKey, Long> bytesByKey = new HashMap<>();
+int maxKeyCount = MAX_TRANSACTION_KEY_COUNT - session.transaction().getLockedKeys().size();
+        return buffer.stream()
+                .allMatch(row -> bytesByKey.merge(row.shardKey, ShardStatement.estimateBytes(row.values), Long::sum)
+                                <= MAX_TRANSACTION_BYTES_PER_KEY
+                        && bytesByKey.size() <= maxKeyCount);
+    }
+
+    /** Runs a bulk write whose key changes only the shards can find, so that their refusal precedes all its commits. */
+    private CompletableFuture<WriteOutcome> commitBufferInOneTransaction() {
+        Transaction transaction = session.transaction();
+        transaction.isolation().checkSecondKey();
+        session.recordProgress();
+        return transaction
+                .commitWritesEarly()
+                .thenCompose(_ -> finishInTransaction())
+                .thenCompose(outcome -> transaction.commitWritesEarly().thenApply(_ -> outcome));
     }
 
     private CompletableFuture<Void> startBulkWrite() {

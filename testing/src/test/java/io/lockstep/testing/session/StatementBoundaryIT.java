@@ -121,6 +121,29 @@ class StatementBoundaryIT extends TwoSessionFixture {
         assertThat(first.query("SELECT max(v) FROM cells")).isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {300, 10_001})
+    void assignmentThatKeepsTheKeySucceedsAtAnySize(int keyCount) throws SQLException {
+        String insert = "INSERT INTO cells SELECT k, 1 FROM generate_series(1, " + keyCount + ") k";
+        String upsert = insert + " ON CONFLICT (k, s) DO UPDATE SET s = excluded.s, v = cells.v + 1, k = ";
+        first.execute(SET_PER_KEY, insert);
+        assertThat(executeUpdate(upsert + "excluded.k")).isEqualTo(keyCount);
+        assertThat(executeUpdate(upsert + "coalesce(excluded.k, cells.k)")).isEqualTo(keyCount);
+        assertThat(executeUpdate("UPDATE cells SET k = k + 0 * random(), v = v + 1"))
+                .isEqualTo(keyCount);
+        assertThat(first.query("SELECT DISTINCT v FROM cells")).isEqualTo("3");
+    }
+
+    @Test
+    void conditionalUpsertOfOneKeyMayExceedTheTransactionSize() throws SQLException {
+        String insert = "INSERT INTO cells SELECT 1, s, %s FROM generate_series(1, 60000) s";
+        first.execute(SET_PER_KEY, "ALTER TABLE cells ADD padding text", insert.formatted("0, repeat('x', 600)"));
+        assertThat(executeUpdate(insert.formatted("1")
+                        + " ON CONFLICT (k, s) DO UPDATE SET v = cells.v + 1 WHERE excluded.v > 0"))
+                .isEqualTo(60_000);
+        assertThat(first.query("SELECT min(v), max(v) FROM cells")).isEqualTo("1,1");
+    }
+
     @Test
     void randomSubqueryHasOneResult() throws SQLException {
         first.execute(SET_PER_KEY, "INSERT INTO cells SELECT s, s FROM generate_series(1, 200) s");
