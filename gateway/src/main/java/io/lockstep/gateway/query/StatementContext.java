@@ -164,9 +164,9 @@ public final class StatementContext implements EvaluationContext {
     }
 
     /** Repeats {@code attempt} until no function in it has to wait. */
-    public CompletableFuture<Void> runRestartable(Supplier<CompletableFuture<Void>> attempt) {
+    public <T> CompletableFuture<T> runRestartable(Supplier<CompletableFuture<T>> attempt) {
         callCount = 0;
-        CompletableFuture<Void> outcome = Futures.call(attempt);
+        CompletableFuture<T> outcome = Futures.call(attempt);
         if (Futures.hasSucceeded(outcome)) {
             return outcome;
         }

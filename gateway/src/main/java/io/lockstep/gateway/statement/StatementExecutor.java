@@ -365,7 +365,7 @@ public final class StatementExecutor {
         }
         StatementContext context = new StatementContext(session, caller.parameters());
         ExpressionFactory factory = new ExpressionFactory(context, (_, _) -> {});
-        return context.evaluate(() -> {
+        return context.runRestartable(() -> context.evaluate(() -> {
             List<Expression> arguments = IntStream.range(0, types.size())
                     .mapToObj(i -> factory.coerce(execute.arguments().get(i), types.get(i), CastContext.ASSIGNMENT))
                     .toList();
@@ -373,6 +373,6 @@ public final class StatementExecutor {
                     target,
                     Evaluator.evaluateAll(ExpressionCompiler.compileAll(arguments), new Object[0], context),
                     caller.formats());
-        });
+        }));
     }
 }

@@ -170,7 +170,8 @@ final class RowStreamWriter {
 
     private boolean fitsOneTransaction() {
         Map<ByteKey, Long> bytesByKey = new HashMap<>();
-int maxKeyCount = MAX_TRANSACTION_KEY_COUNT - session.transaction().getLockedKeys().size();
+        int maxKeyCount = MAX_TRANSACTION_KEY_COUNT
+                - session.transaction().getLockedKeys().size();
         return buffer.stream()
                 .allMatch(row -> bytesByKey.merge(row.shardKey, ShardStatement.estimateBytes(row.values), Long::sum)
                                 <= MAX_TRANSACTION_BYTES_PER_KEY

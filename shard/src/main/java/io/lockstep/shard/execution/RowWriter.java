@@ -105,7 +105,8 @@ final class RowWriter {
         }
         for (RelatedRow parent : deferred.removedParents) {
             if (!parent.cascades()
-                    && context.rows().get(parent.key()) == null
+                    && (parent.reference().definition().restrictsUpdate()
+                            || context.rows().get(parent.key()) == null)
                     && !findChildren(parent, 1).isEmpty()) {
                 throw ConstraintErrors.createStillReferenced(parent.reference(), parent.getValues(), context);
             }

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import com.google.common.collect.Sets;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -12,6 +13,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.syntax.NestingLimit;
+import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,6 +40,8 @@ final class Analysis {
     private final Set<String> relationAliases = new HashSet<>();
     private final BitSet inferredParameters = new BitSet();
     private final Map<List<Object>, Integer> repeatableSubqueryIds = new HashMap<>();
+    private final Set<QuerySyntax.NamedQuery> repeatedQueries = Sets.newIdentityHashSet();
+    private boolean bindsView;
     private int subqueryCount;
     private int nodeCount;
     private boolean treatsParametersAsLiterals = true;
@@ -73,6 +77,20 @@ final class Analysis {
     /** Returns the mutable set of the names of all FROM items bound so far. */
     Set<String> getRelationAliases() {
         return relationAliases;
+    }
+
+    /** Returns the mutable set of the WITH queries that have turned out to run more than once. */
+    Set<QuerySyntax.NamedQuery> getRepeatedQueries() {
+        return repeatedQueries;
+    }
+
+    /** Records that the statement defines a view, whose optimizer breaks all ties. */
+    void recordViewDefinition() {
+        bindsView = true;
+    }
+
+    boolean bindsView() {
+        return bindsView;
     }
 
     Expression getParameter(int index) {

@@ -113,7 +113,7 @@ final class CallBinder {
                 && !containsNode(operands, Expression.Column.class)) {
             throw SqlException.unsupported("an aggregate of only an enclosing query's columns");
         }
-        return columns.add(new DerivedColumns.Aggregation(bound, order));
+        return columns.addAggregation(bound, order);
     }
 
     Expression bindWindowCall(Term.WindowCall window) {

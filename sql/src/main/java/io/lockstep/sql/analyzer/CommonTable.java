@@ -4,6 +4,8 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** A query named by WITH. Every reference repeats its plan. */
@@ -11,6 +13,8 @@ final class CommonTable {
     private final BoundQuery query;
     private final Scope definingScope;
     private int referenceCount;
+    /** The subqueries between the definition and a reference. */
+    private final List<Scope.Correlation> enclosingSubqueries = new ArrayList<>();
 
     CommonTable(BoundQuery query, Scope definingScope) {
         this.query = query;
@@ -19,15 +23,11 @@ final class CommonTable {
 
     BoundQuery addReference(Analysis analysis, Scope scope) {
         boolean isInSubquery = !Objects.equals(scope.correlation(), definingScope.correlation());
-        boolean isRepeated = ++referenceCount > 1 || isInSubquery;
+        referenceCount++;
         Plans.forEachNode(query.plan(), node -> {
             analysis.addNodes(1);
             for (Expression expression : Plans.getExpressions(node)) {
                 analysis.addRepetition(expression);
-                if (isRepeated && Expressions.isVolatile(expression)) {
-                    throw SqlException.unsupported(
-                            "reading a WITH query that calls a volatile function more than once");
-                }
                 if (isInSubquery
                         && definingScope.correlation() != null
                         && Expressions.anyMatch(expression, Expression.OuterReference.class::isInstance)) {
@@ -35,6 +35,16 @@ final class CommonTable {
                 }
             }
         });
+        for (Scope.Correlation subquery = scope.correlation();
+                subquery != null && !subquery.equals(definingScope.correlation());
+                subquery = subquery.enclosingScope.correlation()) {
+            enclosingSubqueries.add(subquery);
+        }
         return query;
+    }
+
+    /** Returns whether the plan can run more than once, which is known once the body of the WITH clause is bound. */
+    boolean isRepeated() {
+        return referenceCount > 1 || enclosingSubqueries.stream().anyMatch(subquery -> !subquery.arguments.isEmpty());
     }
 }

@@ -115,6 +115,7 @@ final class DdlBinder {
     }
 
     View bindView(DdlSyntax.CreateView create, int id) {
+        analysis.recordViewDefinition();
         BoundQuery query =
                 new QueryBinder(analysis, Scope.EMPTY).bind(create.query()).withColumnNames(create.columnNames());
         if (query.columns().isEmpty()) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ final class DerivedColumns {
     /** The definition of a placeholder. */
     sealed interface Definition {}
 
-    record Aggregation(AggregateCall call, Ordering order) implements Definition {}
+    /** {@code occurrence} distinguishes equal volatile calls. */
+    record Aggregation(AggregateCall call, Ordering order, int occurrence) implements Definition {}
 
     record Rank(Plan.RankFunction function, List<Expression> partition, Ordering order) implements Definition {}
 
@@ -41,6 +43,7 @@ final class DerivedColumns {
     private final Map<Definition, Integer> plannedIndexes = new HashMap<>();
     private Plan plan;
     private @Nullable List<Expression> groupKeys;
+    private boolean sharesVolatileAggregates;
 
     DerivedColumns(Plan input) {
         plan = input;
@@ -60,6 +63,27 @@ final class DerivedColumns {
                     when !element.isPosition() -> element.array().type().elementType();
                     default -> SqlType.BIGINT;
                 });
+    }
+
+    Expression addAggregation(AggregateCall call, Ordering order) {
+        int occurrence =
+                sharesVolatileAggregates || !call.isVolatile() || !definitions.contains(new Aggregation(call, order, 0))
+                        ? 0
+                        : definitions.size();
+        return add(new Aggregation(call, order, occurrence));
+    }
+
+    /** Binds a sort or group key, in which a volatile aggregate has the value of an equal select item. */
+    Expression bindKey(Supplier<Expression> binder) {
+        sharesVolatileAggregates = true;
+        Expression key = binder.get();
+        sharesVolatileAggregates = false;
+        return key;
+    }
+
+    boolean returnsSet(Expression expression) {
+        return Expressions.getReferencedColumns(expression).stream()
+                .anyMatch(column -> column >= inputWidth && definitions.get(column - inputWidth) instanceof Element);
     }
 
     boolean isDerived(Expression expression) {
@@ -85,7 +109,7 @@ final class DerivedColumns {
     void group(List<Expression> keys, Expression having) {
         List<AggregateCall> calls = new ArrayList<>();
         for (Definition definition : definitions) {
-            if (definition instanceof Aggregation(AggregateCall call, Ordering order)) {
+            if (definition instanceof Aggregation(AggregateCall call, Ordering order, int _)) {
                 plannedIndexes.put(definition, keys.size() + calls.size());
                 calls.add(new AggregateCall(
                         call.function(),
@@ -101,7 +125,7 @@ final class DerivedColumns {
     }
 
     /** Returns the plan that computes {@code outputs}. */
-    Plan project(List<Expression> outputs) {
+    Plan.Project project(List<Expression> outputs) {
         for (Definition definition : definitions) {
             if (definition instanceof Rank rank) {
                 List<Integer> partitionColumns = appendColumns(rank.partition());

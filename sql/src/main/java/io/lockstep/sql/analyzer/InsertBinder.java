@@ -7,6 +7,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Optimizer;
 import io.lockstep.sql.plan.Plan;
@@ -38,12 +39,18 @@ final class InsertBinder {
     }
 
     BoundCommand bind(Statement.Insert insert) {
+        return new QueryBinder(analysis, Scope.EMPTY)
+                .bindWithClause(insert.commonTables(), scope -> bindClauses(insert, scope));
+    }
+
+    private BoundCommand bindClauses(Statement.Insert insert, Scope scope) {
         List<Integer> columns = resolveColumns(insert.columns());
         Plan source = insert.source() instanceof QuerySyntax.ValuesList values
-                ? bindValues(insert, values.rows(), columns)
-                : bindQuery(insert, columns);
-        OnConflict onConflict = insert.onConflict() == null ? null : bindOnConflict(insert.onConflict());
-        SelectList returning = target.bindReturning(target.createScope());
+                ? bindValues(insert, values.rows(), columns, scope)
+                : bindQuery(insert, columns, scope);
+        OnConflict onConflict = insert.onConflict() == null ? null : bindOnConflict(insert.onConflict(), scope);
+        SelectList returning =
+                target.bindReturning(scope.withFields(target.createScope().fields()));
         int parameterCount = analysis.getParameterTypes().size();
         if (source instanceof Plan.Values values && values.rows().size() == 1) {
             return WriteTarget.createCommand(
@@ -56,20 +63,46 @@ final class InsertBinder {
                     returning);
         }
         List<Expression> row = expandRow(columns, createParameters(source.types(), parameterCount));
+        return WriteTarget.createCommand(
+                createRepeatedWrite(row, onConflict, returning.values(), source, parameterCount), returning);
+    }
+
+    private Command.Write createRepeatedWrite(
+            List<Expression> row,
+            @Nullable OnConflict onConflict,
+            List<Expression> returning,
+            Plan source,
+            int parameterCount) {
+        if (Plans.containsExpression(source, Expressions::isSideEffectCall)) {
+            Command.Write write = createWrite(
+                    row,
+                    onConflict,
+                    returning,
+                    source,
+                    parameterCount + source.types().size());
+            Plan completeRows = appendColumns(source, write.computedParameters());
+            // A source runs ahead of the computed parameters, so currval would see the nextval of another row.
+            if (Plans.containsExpression(completeRows, InsertBinder::readsSequenceValue)) {
+                return new Command.Write(write.plan(), completeRows, List.of(), null);
+            }
+        }
         // The source also evaluates the subqueries of the other clauses: once, and at its own snapshot.
         ParameterHoister hoister =
                 new ParameterHoister(parameterCount + source.types().size());
         OnConflict conflictAction = onConflict == null ? null : onConflict.mapExpressions(hoister::hoistSubqueries);
-        List<Expression> outputs = Plans.mapAll(returning.values(), hoister::hoistSubqueries);
+        List<Expression> outputs = Plans.mapAll(returning, hoister::hoistSubqueries);
         Plan extendedSource = appendColumns(source, hoister.getHoistedExpressions());
-        return WriteTarget.createCommand(
-                createWrite(
-                        row,
-                        conflictAction,
-                        outputs,
-                        extendedSource,
-                        parameterCount + extendedSource.types().size()),
-                returning);
+        return createWrite(
+                row,
+                conflictAction,
+                outputs,
+                extendedSource,
+                parameterCount + extendedSource.types().size());
+    }
+
+    private static boolean readsSequenceValue(Expression node) {
+        return node instanceof Expression.Call call
+                && (call.function().startsWith("currval(") || call.function().startsWith("lastval("));
     }
 
     private static Plan appendColumns(Plan input, List<Expression> values) {
@@ -95,10 +128,10 @@ final class InsertBinder {
         return names.isEmpty() ? table.getVisibleColumns() : RelationResolver.getColumns(table, names);
     }
 
-    private Plan bindValues(Statement.Insert insert, List<List<Term>> rows, List<Integer> columns) {
+    private Plan bindValues(Statement.Insert insert, List<List<Term>> rows, List<Integer> columns, Scope scope) {
         int width = QueryBinder.getRowWidth(rows);
         checkWidth(insert, width, columns);
-        TermBinder terms = new TermBinder(analysis, Scope.EMPTY, "VALUES");
+        TermBinder terms = new TermBinder(analysis, scope, "VALUES");
         List<List<Expression>> boundRows = rows.stream()
                 .map(row -> IntStream.range(0, width)
                         .mapToObj(
@@ -108,8 +141,8 @@ final class InsertBinder {
         return new Plan.Values(boundRows, new Plan.TableScan(table, columns.subList(0, width)).types());
     }
 
-    private Plan bindQuery(Statement.Insert insert, List<Integer> columns) {
-        BoundQuery query = new QueryBinder(analysis, Scope.EMPTY)
+    private Plan bindQuery(Statement.Insert insert, List<Integer> columns, Scope scope) {
+        BoundQuery query = new QueryBinder(analysis, scope)
                 .bind(
                         insert.source(),
                         index -> index < columns.size()
@@ -157,18 +190,22 @@ final class InsertBinder {
             @Nullable Plan source,
             int parameterCount) {
         ParameterHoister hoister = new ParameterHoister(parameterCount);
-        Expression shardKey = hoister.hoistShardKey(row.get(table.getShardKeyColumn()));
-        row.set(table.getShardKeyColumn(), shardKey);
+        // As in PostgreSQL, the values are computed in the order of the table's columns.
+        List<Expression> values = new ArrayList<>();
+        for (Expression value : row) {
+            values.add(
+                    values.size() == table.getShardKeyColumn() ? hoister.hoistShardKey(value) : hoister.hoist(value));
+        }
         WritePlan plan = new WritePlan.Insert(
                 table.id(),
-                shardKey,
-                hoister.hoistAll(row),
+                values.get(table.getShardKeyColumn()),
+                List.copyOf(values),
                 onConflict == null ? null : onConflict.mapExpressions(hoister::hoist),
                 hoister.hoistReturning(returning));
         return new Command.Write(plan, source, hoister.getHoistedExpressions(), null);
     }
 
-    private OnConflict bindOnConflict(Statement.OnConflict syntax) {
+    private OnConflict bindOnConflict(Statement.OnConflict syntax, Scope scope) {
         int arbiterId = findArbiter(syntax);
         if (arbiterId == OnConflict.ANY_CONSTRAINT && !syntax.assignments().isEmpty()) {
             throw new SqlException(
@@ -176,7 +213,7 @@ final class InsertBinder {
         }
         List<Scope.Field> fields = new ArrayList<>(target.createScope().fields());
         fields.addAll(target.createFields("excluded", table.columns().size()));
-        TermBinder terms = new TermBinder(analysis, Scope.EMPTY.withFields(fields), "ON CONFLICT");
+        TermBinder terms = new TermBinder(analysis, scope.withFields(fields), "ON CONFLICT");
         return new OnConflict(
                 arbiterId, target.bindAssignments(syntax.assignments(), terms), terms.bindCondition(syntax.where()));
     }

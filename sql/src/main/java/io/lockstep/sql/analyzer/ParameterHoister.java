@@ -62,9 +62,9 @@ final class ParameterHoister {
         return addParameter(expression);
     }
 
-    /** Hoists only the largest parts of {@code expression} that have a subquery and no column. */
+    /** Hoists only the largest parts of {@code expression} that have a subquery and are equal for all rows. */
     Expression hoistSubqueries(Expression expression) {
-        if (hasColumns(expression)) {
+        if (hasColumns(expression) || Expressions.isVolatile(expression)) {
             return Expressions.mapChildren(expression, this::hoistSubqueries);
         }
         return Expressions.containsSubquery(expression) ? addParameter(expression) : expression;

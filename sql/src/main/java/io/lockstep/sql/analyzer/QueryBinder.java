@@ -13,6 +13,7 @@ import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
+import io.lockstep.sql.plan.TieBreaker;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.SelectItem;
 import io.lockstep.sql.syntax.SortItem;
@@ -20,6 +21,7 @@ import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,17 +70,42 @@ final class QueryBinder {
                                 bindRowCount(limited.offset(), "OFFSET")),
                         body.columns());
             }
-            case QuerySyntax.With with -> {
-                CommonTable table = new CommonTable(
-                        bind(with.definition()).withColumnNames(with.alias().columnNames()), scope);
-                yield new QueryBinder(
-                                analysis, scope.withCommonTable(with.alias().name(), table))
-                        .bind(with.body(), unknownTypes);
-            }
+            case QuerySyntax.With with ->
+                bindWithClause(
+                        with.commonTables(),
+                        bodyScope -> new QueryBinder(analysis, bodyScope).bind(with.body(), unknownTypes));
             case QuerySyntax.ValuesList values -> bindValues(values.rows());
             case QuerySyntax.SetOperation operation -> bindSetOperation(operation);
             case QuerySyntax.Locking _ -> throw SqlException.unsupported("FOR UPDATE in a nested query");
         });
+    }
+
+    /** Calls {@code bodyBinder} with a scope that has {@code commonTables}. Each counts as a level of nesting. */
+    <T> T bindWithClause(List<QuerySyntax.NamedQuery> commonTables, Function<Scope, T> bodyBinder) {
+        if (commonTables.isEmpty()) {
+            return bodyBinder.apply(scope);
+        }
+        QuerySyntax.NamedQuery first = commonTables.getFirst();
+        BoundQuery definition =
+                bind(first.definition()).withColumnNames(first.alias().columnNames());
+        Function<CommonTable, T> remainderBinder = table -> analysis.descend(() -> new QueryBinder(
+                        analysis, scope.withCommonTable(first.alias().name(), table))
+                .bindWithClause(commonTables.subList(1, commonTables.size()), bodyBinder));
+        // Each reference runs the plan, and all must get the same rows. Breaking ties costs a sort, so a first pass
+        // finds out whether that is necessary.
+        Plan repeatablePlan = analysis.bindsView() ? definition.plan() : TieBreaker.breakTies(definition.plan());
+        if (!analysis.getRepeatedQueries().contains(first)) {
+            CommonTable table = new CommonTable(definition, scope);
+            T body = remainderBinder.apply(table);
+            if (table.isRepeated() && Expressions.callsVolatileFunction(definition.plan())) {
+                throw SqlException.unsupported("reading a WITH query that calls a volatile function more than once");
+            }
+            if (!table.isRepeated() || repeatablePlan.equals(definition.plan())) {
+                return body;
+            }
+            analysis.getRepeatedQueries().add(first);
+        }
+        return remainderBinder.apply(new CommonTable(new BoundQuery(repeatablePlan, definition.columns()), scope));
     }
 
     private BoundQuery bindSelect(QuerySyntax.Select select, List<SortItem> order, IntFunction<SqlType> unknownTypes) {

@@ -14,8 +14,10 @@ import io.lockstep.sql.syntax.SortItem;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -32,6 +34,8 @@ final class SelectBinder {
 
     /** The select list, followed by the further expressions of ORDER BY and DISTINCT ON. */
     private final List<Expression> outputs;
+
+    private final Map<Expression, Integer> itemIndexesByGroupKey = new HashMap<>();
 
     /** {@code scope} names the columns of {@code input}, the plan of the FROM clause. */
     SelectBinder(
@@ -59,8 +63,18 @@ final class SelectBinder {
         if (!select.groupBy().isEmpty() || select.having() != null || derivedColumns.hasAggregates()) {
             derivedColumns.group(bindGroupKeys(having), having);
         }
-        Plan plan = derivedColumns.project(outputs);
+        Plan.Project projection = derivedColumns.project(outputs);
+        List<Integer> keyColumns = Stream.concat(
+                        distinctColumns.stream(), order.stream().map(SortKey::column))
+                .toList();
+        List<Expression> results =
+                new ArrayList<>(Plans.getColumnReferences(projection).subList(0, visibleCount));
+        boolean comparesWholeRows = select.isDistinct() && distinctColumns.isEmpty();
+        Plan plan = order.isEmpty() || comparesWholeRows
+                ? projection
+                : postponeVolatileItems(projection, keyColumns, results);
         if (!distinctColumns.isEmpty()) {
+            rejectSetAfterDistinct(keyColumns, order);
             plan = keepFirstRows(plan, distinctColumns, order);
         } else if (select.isDistinct()) {
             KeyTypes.requireGroupable(plan.types(), "DISTINCT");
@@ -76,9 +90,40 @@ final class SelectBinder {
             plan = new Plan.Sort(plan, order);
         }
         if (plan.types().size() > visibleCount) {
-            plan = new Plan.Project(plan, Plans.getColumnReferences(plan).subList(0, visibleCount));
+            plan = new Plan.Project(plan, List.copyOf(results));
         }
         return new BoundQuery(plan, selectList.columns());
+    }
+
+    /**
+     * Moves the volatile items that are not keys to {@code results}, so that they run in the sorted order and only up to a
+     * LIMIT. Returns the projection of the other items, followed by the columns that the moved ones may read.
+     */
+    private static Plan postponeVolatileItems(
+            Plan.Project projection, List<Integer> keyColumns, List<Expression> results) {
+        List<Expression> items = new ArrayList<>(projection.expressions());
+        int itemCount = items.size();
+        for (int i = 0; i < results.size(); i++) {
+            if (!keyColumns.contains(i) && Expressions.isVolatile(items.get(i))) {
+                results.set(i, Expressions.remapColumns(items.get(i), column -> itemCount + column));
+                items.set(i, new Expression.Literal(null, items.get(i).type()));
+            }
+        }
+        if (items.equals(projection.expressions())) {
+            return projection;
+        }
+        items.addAll(Plans.getColumnReferences(projection.input()));
+        return new Plan.Project(projection.input(), items);
+    }
+
+    /** PostgreSQL would expand such a set after it has chosen the rows, and this plan does so before. */
+    private void rejectSetAfterDistinct(List<Integer> keyColumns, List<SortKey> order) {
+        if (!order.isEmpty()
+                && outputs.stream().anyMatch(derivedColumns::returnsSet)
+                && keyColumns.stream().map(outputs::get).noneMatch(derivedColumns::returnsSet)) {
+            throw SqlException.unsupported("a set-returning function in the select list of an ordered DISTINCT ON")
+                    .withHint("Move DISTINCT ON into a subquery.");
+        }
     }
 
     private static Plan keepFirstRows(Plan input, List<Integer> distinctColumns, List<SortKey> order) {
@@ -107,9 +152,12 @@ final class SelectBinder {
         return outputs.indexOf(value);
     }
 
-    /** A volatile key has the value of an equal select item, and equal literals would be distinct parameters. */
     private Expression bindKey(Term term) {
-        Expression key = terms.bindStandalone(term);
+        return recordKey(derivedColumns.bindKey(() -> terms.bindStandalone(term)));
+    }
+
+    /** A volatile key has the value of an equal select item, and equal literals would be distinct parameters. */
+    private Expression recordKey(Expression key) {
         if (Expressions.isVolatile(key)) {
             analysis.recordDifferenceFromLiterals();
         }
@@ -119,7 +167,7 @@ final class SelectBinder {
     /** Returns the index of the select item that {@code term} names by position or output name, or -1. */
     private int findSelectedIndex(Term term, String clause) {
         int count = selectList.values().size();
-        if (term instanceof Term.Constant(Expression.Literal literal)) {
+        if (term instanceof Term.Constant(Expression.Literal literal, boolean _)) {
             if (!(literal.value() instanceof Long position)) {
                 throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
             }
@@ -159,7 +207,7 @@ final class SelectBinder {
         int index = term instanceof Term.ColumnName name && scope.findLocalColumn(name) != null
                 ? -1
                 : findSelectedIndex(term, "GROUP BY");
-        Expression key = index < 0 ? bindKey(term) : outputs.get(index);
+        Expression key = index < 0 ? bindKey(term) : groupBySelectItem(index);
         if (derivedColumns.isDerived(key)) {
             throw new SqlException(
                     SqlState.GROUPING_ERROR,
@@ -167,6 +215,19 @@ final class SelectBinder {
         }
         KeyTypes.requireGroupable(List.of(key.type()), "GROUP BY");
         return key;
+    }
+
+    /** Equal volatile items that are both keys have separate values, so a no-op makes their expressions differ. */
+    private Expression groupBySelectItem(int index) {
+        Expression key = recordKey(outputs.get(index));
+        if (Expressions.isVolatile(key) && itemIndexesByGroupKey.computeIfAbsent(key, _ -> index) != index) {
+            Expression marker = new Expression.IsNull(new Expression.Literal((long) index, SqlType.INTEGER));
+            outputs.set(
+                    index,
+                    new Expression.Case(
+                            List.of(marker), List.of(new Expression.Literal(null, key.type())), key, key.type()));
+        }
+        return outputs.get(index);
     }
 
     /** Adds the ungrouped columns of {@code expression} to {@code keys}; their table's primary key must be grouped. */

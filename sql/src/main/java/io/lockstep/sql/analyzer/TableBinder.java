@@ -23,6 +23,7 @@ import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,10 +51,31 @@ final class TableBinder {
     }
 
     Command.Ddl bind(List<TableAction> actions) {
-        actions.forEach(this::applyAction);
+        orderActions(actions).forEach(this::applyAction);
         deferredConstraints.forEach(Runnable::run);
         constraints.checkLocality();
         return draft.toCommand(cascadedDrops.stream().distinct().toList(), notices);
+    }
+
+    /** PostgreSQL applies the removals of a statement first. It has no RENAME among other actions, whose order matters. */
+    private List<TableAction> orderActions(List<TableAction> actions) {
+        if (actions.stream().anyMatch(TableAction.RenameColumn.class::isInstance)) {
+            return actions;
+        }
+        Table table = draft.toTable();
+        return actions.stream()
+                .sorted(Comparator.comparing(action -> !isRemovalFrom(table, action)))
+                .toList();
+    }
+
+    private static boolean isRemovalFrom(Table table, TableAction action) {
+        return switch (action) {
+            case TableAction.DropColumn drop -> table.findColumn(drop.column()) >= 0 || drop.ifExists();
+            case TableAction.SetDefault set -> set.value() == null && table.findColumn(set.column()) >= 0;
+            case TableAction.SetNotNull set -> !set.isNotNull() && table.findColumn(set.column()) >= 0;
+            case TableAction.DropConstraint _ -> true;
+            default -> false;
+        };
     }
 
     private void applyAction(TableAction action) {

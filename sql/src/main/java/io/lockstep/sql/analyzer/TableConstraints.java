@@ -156,7 +156,7 @@ final class TableConstraints {
                                 .formatted(name, childType, parentType));
             }
         }
-        draft.foreignKeys.add(new ForeignKey(name, columns, parent.id(), add.onDelete()));
+        draft.foreignKeys.add(new ForeignKey(name, columns, parent.id(), add.onDelete(), add.restrictsUpdate()));
         draft.addRowCheck(
                 rows -> findOrphans(selectNonNull(rows, columns), parentKeys),
                 new SqlError(

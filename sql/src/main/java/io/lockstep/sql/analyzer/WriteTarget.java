@@ -13,9 +13,9 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.syntax.Statement;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The table of an INSERT, UPDATE or DELETE, and the binding that these statements share. */
 final class WriteTarget {
@@ -64,8 +64,9 @@ final class WriteTarget {
                 syntax.returning(), scope, new TermBinder(analysis, scope, "RETURNING"), _ -> SqlType.TEXT);
     }
 
+    /** Returns the assignments in the order of the table's columns, in which PostgreSQL evaluates them. */
     List<WritePlan.Assignment> bindAssignments(List<Statement.Assignment> assignments, TermBinder terms) {
-        Map<Integer, WritePlan.Assignment> bound = new LinkedHashMap<>();
+        Map<Integer, WritePlan.Assignment> bound = new TreeMap<>();
         for (Statement.Assignment assignment : assignments) {
             int ordinal = RelationResolver.getColumn(table, assignment.column());
             if (bound.put(

@@ -33,11 +33,19 @@ final class OperatorFactory {
 
     private final ExecutionTask task;
     private final ScanProvider scans;
-    private final ExpressionCompiler compiler = new ExpressionCompiler(this::compileSubquery);
+    private final ExpressionCompiler compiler = ExpressionCompiler.createResumable(this::compileSubquery);
     private final List<Runnable> closeActions = new ArrayList<>();
     private final Map<Integer, Evaluator> uncorrelatedSubqueries = new HashMap<>();
 
+    /** The factory of the enclosing query, if this is the one of a subquery. */
+    private final @Nullable OperatorFactory parent;
+
     OperatorFactory(ExecutionTask task, ScanProvider scans) {
+        this(task, scans, null);
+    }
+
+    private OperatorFactory(ExecutionTask task, ScanProvider scans, @Nullable OperatorFactory parent) {
+        this.parent = parent;
         this.task = task;
         this.scans = scans;
     }
@@ -224,14 +232,22 @@ final class OperatorFactory {
         checkArgument(
                 expression instanceof Expression.Subquery, "outer reference outside of a subquery: %s", expression);
         Expression.Subquery subquery = (Expression.Subquery) expression;
-        return subquery.arguments().isEmpty()
-                ? uncorrelatedSubqueries.computeIfAbsent(subquery.id(), _ -> createSubqueryEvaluator(subquery))
-                : createSubqueryEvaluator(subquery);
+        return subquery.arguments().isEmpty() ? getSharedEvaluator(subquery) : createSubqueryEvaluator(subquery);
+    }
+
+    /** An uncorrelated subquery runs once, also within one that runs for each row. */
+    private Evaluator getSharedEvaluator(Expression.Subquery subquery) {
+        return parent != null
+                ? parent.getSharedEvaluator(subquery)
+                : uncorrelatedSubqueries.computeIfAbsent(subquery.id(), _ -> createSubqueryEvaluator(subquery));
     }
 
     private Evaluator createSubqueryEvaluator(Expression.Subquery subquery) {
         SubqueryEvaluator evaluator = new SubqueryEvaluator(
-                task, subquery, compiler.createEvaluators(subquery.arguments()), new OperatorFactory(task, scans));
+                task,
+                subquery,
+                compiler.createEvaluators(subquery.arguments()),
+                new OperatorFactory(task, scans, this));
         closeActions.add(evaluator::close);
         return evaluator;
     }

@@ -31,7 +31,7 @@ final class SubqueryEvaluator implements Evaluator {
     private final OperatorMemory memory;
     private final List<@Nullable Object> values = new ArrayList<>();
     private final boolean isVolatile;
-    private Object @Nullable [] currentRow;
+
     private Object @Nullable [] currentArguments;
     private @Nullable Operator running;
     private @Nullable Object result;
@@ -47,12 +47,10 @@ final class SubqueryEvaluator implements Evaluator {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // The same row object is evaluated again after a suspension.
     public @Nullable Object evaluate(Object[] row, EvaluationContext context) {
         Object[] outerValues = Evaluator.evaluateAll(arguments, row, context);
-        boolean isOutdated = !Arrays.deepEquals(outerValues, currentArguments) || (isVolatile && row != currentRow);
+        boolean isOutdated = isVolatile || !Arrays.deepEquals(outerValues, currentArguments);
         if (running == null && isOutdated) {
-            currentRow = row;
             task.chargeWork(START_WORK_UNITS);
             memory.release();
             running = operators.createOperator(bindOuterValues(subquery.plan(), outerValues));

@@ -8,6 +8,7 @@ import io.lockstep.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles an expression into a tree of closures, so that evaluation resolves no name or type. */
 public final class ExpressionCompiler {
@@ -16,23 +17,51 @@ public final class ExpressionCompiler {
     private static final int BYTES_PER_NODE = 32;
 
     private final Function<Expression, Evaluator> subqueryCompiler;
+    private final boolean isResumable;
     private long nodeCount;
 
-    /** Creates a compiler that passes subqueries and outer references to {@code subqueryCompiler}. */
-    public ExpressionCompiler(Function<Expression, Evaluator> subqueryCompiler) {
+    /** Null unless resumable expressions are being compiled. */
+    private @Nullable VolatileResults volatileResults;
+
+    private ExpressionCompiler(Function<Expression, Evaluator> subqueryCompiler, boolean isResumable) {
         this.subqueryCompiler = subqueryCompiler;
+        this.isResumable = isResumable;
+    }
+
+    /**
+     * Creates a compiler that passes subqueries and outer references to {@code subqueryCompiler}. Its evaluators belong
+     * to one execution. Those of one list must be evaluated in order, and after an exception for the same row again.
+     */
+    public static ExpressionCompiler createResumable(Function<Expression, Evaluator> subqueryCompiler) {
+        return new ExpressionCompiler(subqueryCompiler, true);
     }
 
     /** Compiles an expression that has no subquery. */
     public static Evaluator compile(Expression expression) {
-        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery).createEvaluator(expression);
+        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery, false).createEvaluator(expression);
     }
 
     public static Evaluator[] compileAll(List<? extends Expression> expressions) {
-        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery).createEvaluators(expressions);
+        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery, false).createEvaluators(expressions);
     }
 
     public Evaluator[] createEvaluators(List<? extends Expression> expressions) {
+        // The arguments of a subquery are compiled by a nested call, and are part of the same row.
+        if (!isResumable || volatileResults != null || expressions.isEmpty()) {
+            return compileMetered(expressions);
+        }
+        VolatileResults results = new VolatileResults();
+        volatileResults = results;
+        try {
+            Evaluator[] evaluators = compileMetered(expressions);
+            evaluators[evaluators.length - 1] = results.clearResultsAfter(evaluators[evaluators.length - 1]);
+            return evaluators;
+        } finally {
+            volatileResults = null;
+        }
+    }
+
+    private Evaluator[] compileMetered(List<? extends Expression> expressions) {
         long previousNodeCount = nodeCount;
         Evaluator[] evaluators = compileNodes(expressions);
         if (evaluators.length > 0) {
@@ -69,6 +98,13 @@ public final class ExpressionCompiler {
     private Evaluator compileNode(Expression expression) {
         nodeCount++;
         WorkMeter.chargeMemory(BYTES_PER_NODE);
+        Evaluator evaluator = createNodeEvaluator(expression);
+        return volatileResults != null && Expressions.isVolatileNode(expression)
+                ? volatileResults.memoizeTerm(evaluator)
+                : evaluator;
+    }
+
+    private Evaluator createNodeEvaluator(Expression expression) {
         return switch (expression) {
             case Expression.Column(int index, SqlType _) -> (row, _) -> row[index];
             case Expression.Literal literal -> (_, _) -> literal.value();

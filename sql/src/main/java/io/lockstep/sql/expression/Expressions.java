@@ -164,7 +164,16 @@ public final class Expressions {
         return Plans.containsExpression(plan, node -> node instanceof Expression.Call && isVolatileNode(node));
     }
 
-    private static boolean isVolatileNode(Expression node) {
+    /** Unlike {@link #isVolatile}, this includes the calls in subqueries that run only once. */
+    public static boolean callsVolatileFunction(Expression expression) {
+        return anyMatch(
+                expression,
+                node -> node instanceof Expression.Subquery subquery
+                        ? callsVolatileFunction(subquery.plan())
+                        : isVolatileNode(node));
+    }
+
+    static boolean isVolatileNode(Expression node) {
         Volatility volatility = getVolatility(node);
         return volatility == Volatility.VOLATILE || volatility == Volatility.SESSION_VOLATILE;
     }
@@ -175,6 +184,11 @@ public final class Expressions {
                 expression,
                 node -> getVolatility(node) == Volatility.SESSION
                         || getVolatility(node) == Volatility.SESSION_VOLATILE);
+    }
+
+    /** Returns whether {@code node} itself changes the session, or reads what such a call changes. */
+    public static boolean isSideEffectCall(Expression node) {
+        return node instanceof Expression.Call && getVolatility(node) == Volatility.SESSION_VOLATILE;
     }
 
     private static Volatility getVolatility(Expression node) {

@@ -51,11 +51,12 @@ final class DmlConverter {
                 .map(QueryConverter::convert)
                 .orElse(new QuerySyntax.ValuesList(List.of(List.of())));
         return new Statement.Insert(
+                QueryConverter.convertWithClause(node),
                 convertTarget(node, "insertTarget"),
                 rest.readClause("insertColumnList", tokens -> tokens.readList(TokenCursor::readName))
                         .orElse(List.of()),
                 rest.hasChild("overrideKind"),
-                QueryConverter.applyWithClause(node, source),
+                source,
                 node.findChild("optOnConflict")
                         .map(DmlConverter::convertOnConflict)
                         .orElse(null));

@@ -25,14 +25,17 @@ final class PrimaryTermParser {
 
     static Term parse(TokenCursor tokens) {
         return switch (tokens.peek().kind()) {
-            case NUMBER ->
-                new Term.Constant(
-                        ExpressionFactory.createNumber(tokens.readToken().text()));
+            case NUMBER -> parseNumber(tokens.readToken().text());
             case STRING -> Term.Constant.of(tokens.readString(), SqlType.UNKNOWN);
             case PARAMETER -> parseParameter(tokens.readToken().text());
             case WORD, QUOTED_NAME -> tokens.peek().isName() ? parseNamed(tokens) : parseKeyword(tokens);
             case PUNCTUATION, OPERATOR, END -> parseParenthesized(tokens);
         };
+    }
+
+    private static Term parseNumber(String text) {
+        return new Term.Constant(
+                ExpressionFactory.createNumber(text), text.chars().allMatch(Character::isDigit));
     }
 
     private static Term parseParameter(String text) {
@@ -78,7 +81,7 @@ final class PrimaryTermParser {
 
     private static Term parseNamed(TokenCursor tokens) {
         if (TypeParser.isAtTypedLiteral(tokens)) {
-            SqlType type = TypeParser.parse(tokens);
+            SqlType type = TypeParser.parseWithoutTypmod(tokens);
             String text = tokens.readString();
             TypeParser.rejectIntervalFields(tokens, type);
             return new Term.Cast(Term.Constant.of(text, SqlType.UNKNOWN), type);

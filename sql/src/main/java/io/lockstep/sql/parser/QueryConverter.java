@@ -1,5 +1,7 @@
 package io.lockstep.sql.parser;
 
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.syntax.FromItem;
 import io.lockstep.sql.syntax.QuerySyntax;
 import io.lockstep.sql.syntax.RelationName;
@@ -8,7 +10,9 @@ import io.lockstep.sql.syntax.SortItem;
 import io.lockstep.sql.syntax.TableAlias;
 import io.lockstep.sql.syntax.Term;
 import io.lockstep.sql.type.SqlType;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the grammar's query nodes to {@link QuerySyntax}. */
@@ -39,17 +43,28 @@ final class QueryConverter {
                 .orElse(body);
         QuerySyntax limited = node.readClause("selectLimit", tokens -> parseLimit(tokens, ordered))
                 .orElse(ordered);
-        QuerySyntax query = applyWithClause(node, limited);
+        List<QuerySyntax.NamedQuery> commonTables = convertWithClause(node);
+        QuerySyntax query = commonTables.isEmpty() ? limited : new QuerySyntax.With(commonTables, limited);
         return node.readClause("forLockingClause", tokens -> parseLocking(tokens, query), "for")
                 .orElse(query);
     }
 
-    static QuerySyntax applyWithClause(GrammarNode parent, QuerySyntax body) {
-        return parent.readClause("withClause", tokens -> parseCommonTable(tokens, body), "with")
-                .orElse(body);
+    static List<QuerySyntax.NamedQuery> convertWithClause(GrammarNode parent) {
+        List<QuerySyntax.NamedQuery> commonTables = parent.readClause(
+                        "withClause", tokens -> tokens.readList(QueryConverter::parseCommonTable), "with")
+                .orElse(List.of());
+        Set<String> names = new HashSet<>();
+        for (QuerySyntax.NamedQuery table : commonTables) {
+            String name = table.alias().name();
+            if (!names.add(name)) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
+            }
+        }
+        return commonTables;
     }
 
-    private static QuerySyntax parseCommonTable(TokenCursor tokens, QuerySyntax body) {
+    private static QuerySyntax.NamedQuery parseCommonTable(TokenCursor tokens) {
         if (tokens.isAt("recursive") && tokens.peek(1).isName()) {
             throw tokens.createUnsupportedError("WITH RECURSIVE");
         }
@@ -58,11 +73,7 @@ final class QueryConverter {
         // Materialization cannot change a result, because the analyzer refuses to evaluate a volatile query twice.
         tokens.accept("not");
         tokens.accept("materialized");
-        QuerySyntax definition = parseSubquery(tokens);
-        return new QuerySyntax.With(
-                alias,
-                definition,
-                tokens.accept(",") ? tokens.getNesting().descend(() -> parseCommonTable(tokens, body)) : body);
+        return new QuerySyntax.NamedQuery(alias, parseSubquery(tokens));
     }
 
     private static QuerySyntax convertBody(GrammarNode node) {

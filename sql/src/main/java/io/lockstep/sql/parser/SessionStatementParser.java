@@ -223,7 +223,8 @@ final class SessionStatementParser {
             throw tokens.createUnsupportedError("two-phase commit");
         }
         String name = tokens.readName();
-        List<SqlType> types = tokens.isAt("(") ? tokens.readParenthesizedList(TypeParser::parse) : List.of();
+        List<SqlType> types =
+                tokens.isAt("(") ? tokens.readParenthesizedList(TypeParser::parseWithoutTypmod) : List.of();
         tokens.expect("as");
         String sql = tokens.getRemainingText();
         DmlConverter.parse(tokens);

@@ -197,17 +197,21 @@ final class TableActionParser {
         tokens.rejectUnsupported("match", "full");
         tokens.accept("match", "simple");
         ForeignKey.DeleteAction onDelete = ForeignKey.DeleteAction.NO_ACTION;
+        boolean restrictsUpdate = false;
         while (tokens.accept("on")) {
             boolean isDelete = tokens.accept("delete");
             tokens.require(isDelete || tokens.accept("update"));
             if (isDelete && tokens.accept("cascade")) {
                 onDelete = ForeignKey.DeleteAction.CASCADE;
-            } else if (!tokens.accept("no", "action") && !tokens.accept("restrict")) {
+            } else if (tokens.accept("restrict")) {
+                // A DELETE cannot give the key to another row, so there RESTRICT equals NO ACTION.
+                restrictsUpdate |= !isDelete;
+            } else if (!tokens.accept("no", "action")) {
                 throw tokens.createUnsupportedWordError(
                         (isDelete ? "ON DELETE" : "ON UPDATE") + (tokens.accept("set") ? " SET" : ""));
             }
         }
-        return new TableAction.AddForeignKey(name, columns, parent, parentColumns, onDelete);
+        return new TableAction.AddForeignKey(name, columns, parent, parentColumns, onDelete, restrictsUpdate);
     }
 
     private static SourceTerm parseSourceTerm(TokenCursor tokens) {

@@ -80,18 +80,20 @@ final class TermParser {
         tokens.require(precedence == Precedence.ADDITIVE || precedence == Precedence.OTHER);
         String symbol = tokens.readToken().text();
         Term operand = parseAbove(precedence == Precedence.ADDITIVE ? Precedence.SIGN : precedence);
-        if (symbol.equals("-") && operand instanceof Term.Constant(Expression.Literal(Number number, SqlType _))) {
-            return new Term.Constant(negateNumber(number));
+        if (symbol.equals("-")
+                && operand
+                        instanceof
+                        Term.Constant(Expression.Literal(Number number, SqlType _), boolean hasIntegerSyntax)) {
+            return new Term.Constant(negateNumber(number, hasIntegerSyntax), hasIntegerSyntax);
         }
         return new Term.Prefix(symbol, operand);
     }
 
     /** The sign is part of a literal, so it can change the literal's type. */
-    private static Expression negateNumber(Number number) {
+    private static Expression negateNumber(Number number, boolean hasIntegerSyntax) {
         BigDecimal negated = new BigDecimal(number.toString()).negate();
-        String text = negated.toString();
-        return number instanceof Long || text.equals(Long.toString(Long.MIN_VALUE))
-                ? ExpressionFactory.createNumber(text)
+        return hasIntegerSyntax
+                ? ExpressionFactory.createNumber(negated.toString())
                 : new Expression.Literal(negated, SqlType.NUMERIC);
     }
 

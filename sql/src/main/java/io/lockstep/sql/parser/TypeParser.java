@@ -35,6 +35,11 @@ final class TypeParser {
         return tokens.accept("[", "]") || tokens.accept("array") ? type.arrayType() : type;
     }
 
+    /** Parses the type of a parameter or a typed literal, which never rounds or truncates a value. */
+    static SqlType parseWithoutTypmod(TokenCursor tokens) {
+        return parse(tokens).withoutTypmod().withPadding();
+    }
+
     static List<Integer> parseModifiers(TokenCursor tokens) {
         return tokens.isAt("(")
                 ? tokens.readParenthesizedList(content -> Ints.saturatedCast(content.readInteger()))

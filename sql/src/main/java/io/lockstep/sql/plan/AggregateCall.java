@@ -1,6 +1,7 @@
 package io.lockstep.sql.plan;
 
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.function.AggregateFunction;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
@@ -16,4 +17,8 @@ public record AggregateCall(
         boolean isDistinct,
         Expression filter,
         List<SortKey> order,
-        SqlType type) {}
+        SqlType type) {
+    public boolean isVolatile() {
+        return Expressions.isVolatile(filter) || arguments.stream().anyMatch(Expressions::isVolatile);
+    }
+}

@@ -55,12 +55,14 @@ final class ColumnPruner {
                         new Plan.SystemScan(
                                 scan.name(), select(scan.columns(), required), select(scan.outputs(), required)),
                         required);
-            case Plan.Values values ->
-                new Pruned(
+            case Plan.Values values -> {
+                BitSet kept = (BitSet) required.clone();
+                values.rows().forEach(row -> markVolatileColumns(row, kept));
+                yield new Pruned(
                         new Plan.Values(
-                                Plans.mapAll(values.rows(), row -> select(row, required)),
-                                select(values.types(), required)),
-                        required);
+                                Plans.mapAll(values.rows(), row -> select(row, kept)), select(values.types(), kept)),
+                        kept);
+            }
             case Plan.Project project -> pruneProject(project, required);
             case Plan.Filter filter -> {
                 Pruned input = prune(filter.input(), union(required, List.of(filter.predicate()), List.of()));
@@ -104,12 +106,16 @@ final class ColumnPruner {
         };
     }
 
+    /** A volatile call may have a side effect, such as advancing a sequence. */
+    private static void markVolatileColumns(List<Expression> row, BitSet kept) {
+        IntStream.range(0, row.size())
+                .filter(i -> !kept.get(i) && Expressions.callsVolatileFunction(row.get(i)))
+                .forEach(kept::set);
+    }
+
     private static Pruned pruneProject(Plan.Project project, BitSet required) {
         BitSet kept = (BitSet) required.clone();
-        // A volatile call may have a side effect, such as advancing a sequence.
-        IntStream.range(0, project.expressions().size())
-                .filter(i -> Expressions.isVolatile(project.expressions().get(i)))
-                .forEach(kept::set);
+        markVolatileColumns(project.expressions(), kept);
         List<Expression> expressions = select(project.expressions(), kept);
         Pruned input = prune(project.input(), union(new BitSet(), expressions, List.of()));
         return new Pruned(new Plan.Project(input.plan(), input.remapAll(expressions)), kept);
@@ -147,8 +153,13 @@ final class ColumnPruner {
 
     private static Pruned pruneAggregate(Plan.Aggregate aggregate, BitSet required) {
         int keyCount = aggregate.groupKeys().size();
+        BitSet kept = (BitSet) required.clone();
+        kept.set(0, keyCount);
+        IntStream.range(0, aggregate.aggregates().size())
+                .filter(i -> aggregate.aggregates().get(i).isVolatile())
+                .forEach(i -> kept.set(keyCount + i));
         List<AggregateCall> calls = select(
-                aggregate.aggregates(), required.get(keyCount, aggregate.types().size()));
+                aggregate.aggregates(), kept.get(keyCount, aggregate.types().size()));
         List<Expression> expressions =
                 Plans.getExpressions(new Plan.Aggregate(aggregate.input(), aggregate.groupKeys(), calls));
         Pruned input = prune(
@@ -166,8 +177,6 @@ final class ColumnPruner {
                         input.remap(call.filter()),
                         input.remapKeys(call.order()),
                         call.type()));
-        BitSet kept = (BitSet) required.clone();
-        kept.set(0, keyCount);
         return new Pruned(new Plan.Aggregate(input.plan(), input.remapAll(aggregate.groupKeys()), remapped), kept);
     }
 

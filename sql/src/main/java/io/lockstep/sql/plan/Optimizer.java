@@ -2,7 +2,6 @@ package io.lockstep.sql.plan;
 
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The rule-based rewrites of a plan. There are no statistics, so joins keep their written order unless that makes a cross product. */
@@ -43,12 +42,8 @@ public final class Optimizer {
         if (!(plan instanceof Plan.Limit limit)) {
             return Plans.mapInputs(plan, Optimizer::normalizeSorts);
         }
-        List<SortKey> keys = new ArrayList<>(limit.input() instanceof Plan.Sort sort ? sort.keys() : List.of());
-        for (int column : Plans.getOrdinals(limit.types().size())) {
-            if (keys.stream().noneMatch(key -> key.column() == column)) {
-                keys.add(SortKey.ascending(column));
-            }
-        }
+        List<SortKey> keys =
+                TieBreaker.completeOrder(limit.input() instanceof Plan.Sort sort ? sort.keys() : List.of(), limit);
         return new Plan.Limit(new Plan.Sort(normalizeSorts(limit.input()), keys), limit.count(), limit.offset());
     }
 
@@ -76,6 +71,9 @@ public final class Optimizer {
 
     /** Returns whether substituting {@code definitions} into {@code users} evaluates no computation twice. */
     private static boolean canInline(List<Expression> users, List<Expression> definitions) {
+        if (definitions.stream().anyMatch(Expressions::callsVolatileFunction)) {
+            return false; // Their side effects would be reordered or omitted.
+        }
         int[] useCounts = new int[definitions.size()];
         return users.stream()
                 .noneMatch(user -> Expressions.anyMatch(

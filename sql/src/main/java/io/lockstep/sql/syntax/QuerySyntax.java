@@ -38,6 +38,9 @@ public sealed interface QuerySyntax {
     /** FOR UPDATE or one of its weaker forms, with the name after OF. */
     record Locking(QuerySyntax body, @Nullable String relation) implements QuerySyntax {}
 
-    /** One common table expression, visible in {@code body}. */
-    record With(TableAlias alias, QuerySyntax definition, QuerySyntax body) implements QuerySyntax {}
+    /** A common table expression. */
+    record NamedQuery(TableAlias alias, QuerySyntax definition) {}
+
+    /** Each of {@code commonTables} is visible in the later ones and in {@code body}. */
+    record With(List<NamedQuery> commonTables, QuerySyntax body) implements QuerySyntax {}
 }

@@ -37,6 +37,7 @@ public sealed interface Statement {
 
     /** DEFAULT VALUES is a {@code source} of one empty row. */
     record Insert(
+            List<QuerySyntax.NamedQuery> commonTables,
             Target target,
             List<String> columns,
             boolean overridesSystemValue,

@@ -35,7 +35,8 @@ public sealed interface TableAction {
             List<String> columns,
             RelationName parent,
             List<String> parentColumns,
-            ForeignKey.DeleteAction onDelete)
+            ForeignKey.DeleteAction onDelete,
+            boolean restrictsUpdate)
             implements TableAction {}
 
     record DropConstraint(String name, boolean ifExists) implements TableAction {}

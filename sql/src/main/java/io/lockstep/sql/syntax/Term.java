@@ -13,9 +13,9 @@ public sealed interface Term {
     record Star(@Nullable String qualifier) implements Term {}
 
     /** A literal. Strings and NULL have the type unknown. */
-    record Constant(Expression value) implements Term {
+    record Constant(Expression value, boolean hasIntegerSyntax) implements Term {
         public static Constant of(@Nullable Object value, SqlType type) {
-            return new Constant(new Expression.Literal(value, type));
+            return new Constant(new Expression.Literal(value, type), value instanceof Long);
         }
     }
 

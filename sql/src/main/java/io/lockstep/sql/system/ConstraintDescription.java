@@ -120,7 +120,7 @@ record ConstraintDescription(
                         definition,
                         Identifiers.quote(parent.name()),
                         printColumns(parent, parent.primaryKey()),
-                        isCascade() ? " ON DELETE CASCADE" : "");
+                        (restrictsUpdate() ? " ON UPDATE RESTRICT" : "") + (isCascade() ? " ON DELETE CASCADE" : ""));
     }
 
     void describe(Catalog catalog, SystemRows rows) {
@@ -151,15 +151,19 @@ record ConstraintDescription(
             Table parent = catalog.getTable(foreignKey.parentTableId());
             row.set("confrelid", parent.id())
                     .set("confkey", RelationDescriber.toAttributeNumbers(parent.primaryKey()))
-                    .set("confupdtype", "a")
+                    .set("confupdtype", restrictsUpdate() ? "r" : "a")
                     .set("confdeltype", isCascade() ? "c" : "a")
                     .set("confmatchtype", "s");
             rows.addRow("information_schema.referential_constraints")
                     .set("constraint_name", name)
                     .set("unique_constraint_name", parent.primaryKeyName())
-                    .set("update_rule", "NO ACTION")
+                    .set("update_rule", restrictsUpdate() ? "RESTRICT" : "NO ACTION")
                     .set("delete_rule", isCascade() ? "CASCADE" : "NO ACTION");
         }
+    }
+
+    private boolean restrictsUpdate() {
+        return foreignKey != null && foreignKey.restrictsUpdate();
     }
 
     private boolean isCascade() {

@@ -34,6 +34,8 @@ final class AnalyzerTest {
             WITH RECURSIVE r AS (SELECT 1) SELECT * FROM r | WITH RECURSIVE
             WITH d AS (DELETE FROM o RETURNING *) SELECT * FROM d | data-modifying
             WITH r AS (SELECT random()) SELECT * FROM r a, r b | volatile
+            WITH r AS (SELECT random() x) SELECT (SELECT x + id FROM r) FROM p | volatile
+            SELECT DISTINCT ON (id) generate_series(1, 2) FROM p ORDER BY id | DISTINCT ON
             SELECT * INTO n FROM p | INTO
             SELECT * FROM p TABLESAMPLE system (1) | TABLESAMPLE
             SELECT * FROM p, LATERAL (SELECT p.id) s | LATERAL

@@ -43,6 +43,9 @@ final class SqlCompatibilityIT {
         "key-ranges, extended",
         "repeated-operands, simple",
         "repeated-operands, extended",
+        "volatile-calls, simple",
+        "volatile-calls, extended",
+        "clause-semantics, simple",
         "schema-changes, extended",
         "edge-cases, simple"
     })
