@@ -75,11 +75,12 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
         return Futures.repeatWhile(statements::hasNext, () -> {
             String sql = statements.next();
             session.transaction().setContinuedByQuery(statements.hasNext());
-            return SessionWork.compute(session, () -> parseEntry(sql))
+            // These waits fail on a cancellation, so none may follow the last statement, which may have committed.
+            return session.drainOutputIfFull()
+                    .thenCompose(_ -> loopShare.finishStep(UNITS_PER_STATEMENT))
+                    .thenCompose(_ -> SessionWork.compute(session, () -> parseEntry(sql)))
                     .thenCompose(this::executeEntry)
-                    .thenCompose(_ -> executor.flushWritesIfFull())
-                    .thenCompose(_ -> session.drainOutputIfFull())
-                    .thenCompose(_ -> loopShare.finishStep(UNITS_PER_STATEMENT));
+                    .thenCompose(_ -> executor.flushWritesIfFull());
         });
     }
 
