@@ -210,7 +210,7 @@ final class BulkWriter {
                 .tableLocks()
                 .awaitWritableCatalog(staleVersion, write)
                 .thenAccept(catalog -> {
-                    plan = write.replan(catalog);
+                    plan = write.replanRemainingRows(catalog);
                     catalogVersion = catalog.version();
                 });
     }

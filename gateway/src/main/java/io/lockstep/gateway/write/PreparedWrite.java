@@ -2,6 +2,7 @@ package io.lockstep.gateway.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.StatementContext;
@@ -26,6 +27,8 @@ import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.ByteKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -112,11 +115,24 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     @Override
     public ShardPlan replan(Catalog catalog) {
+        return ShardPlan.ofWrite(catalog, rebindPlan(catalog));
+    }
+
+    /** Like {@link #replan}, for a statement that may have committed rows, so that its names must keep their meaning. */
+    ShardPlan replanRemainingRows(Catalog catalog) {
+        WritePlan rebound = rebindPlan(catalog);
+        if (!describeTarget(rebound).equals(describeTarget(command.plan()))) {
+            throw createSchemaChangeError();
+        }
+        return ShardPlan.ofWrite(catalog, rebound);
+    }
+
+    private WritePlan rebindPlan(Catalog catalog) {
         Command.Write rebound = rebinder.apply(catalog);
         if (!describeInterface(rebound).equals(describeInterface(command))) {
             throw createSchemaChangeError();
         }
-        return ShardPlan.ofWrite(catalog, rebound.plan());
+        return rebound.plan();
     }
 
     static SqlException createSchemaChangeError() {
@@ -225,6 +241,22 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 write.computedParameters(),
                 write.source() == null ? List.of() : write.source().types(),
                 write.plan().returning().stream().map(Expression::type).toList());
+    }
+
+    /** Lists the table of {@code plan} and the clauses that name its columns, without the defaults of the other ones. */
+    private static List<Object> describeTarget(WritePlan plan) {
+        if (!(plan instanceof WritePlan.Insert insert)) {
+            return List.of(plan);
+        }
+        int width = insert.values().size();
+        Map<Integer, Expression> inputs = Maps.filterValues(
+                Maps.toMap(Plans.getOrdinals(width), insert.values()::get),
+                value -> Expressions.anyMatch(value, Expression.Parameter.class::isInstance));
+        // The columns of "excluded" follow those of the table, so an added column shifts them.
+        Optional<WritePlan.OnConflict> onConflict = Optional.ofNullable(insert.onConflict())
+                .map(clause -> clause.mapExpressions(expression ->
+                        Expressions.remapColumns(expression, column -> column < width ? column : width - column - 1)));
+        return List.of(insert.tableId(), inputs, onConflict);
     }
 
     /** All subqueries are part of one query, so that they read at one snapshot. */

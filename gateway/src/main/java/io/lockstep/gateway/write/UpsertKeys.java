@@ -11,6 +11,8 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.KeyCodec;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +83,6 @@ final class UpsertKeys {
     }
 
     long estimateBytes() {
-        // The table is at least three eighths full.
-        return 3L * Long.BYTES * keyHashes.size();
+        return (long) Long.BYTES * HashCommon.arraySize(keyHashes.size(), Hash.DEFAULT_LOAD_FACTOR);
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.testing.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** A write is one statement, however many calls to shards it takes. */
 class StatementBoundaryIT extends TwoSessionFixture {
@@ -63,6 +66,28 @@ class StatementBoundaryIT extends TwoSessionFixture {
                 .collect(Collectors.joining());
         first.execute("SET lockstep.atomicity = per_key");
         assertThat(first.copyIn("COPY nodes FROM STDIN", rows.getBytes(UTF_8))).isEqualTo(rowCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE cells DROP v, ADD x int",
+                "DROP TABLE cells; CREATE TABLE cells (k int, s int, v int, w int, PRIMARY KEY (k, s))"
+            })
+    void bulkWriteDoesNotContinueInOtherColumns(String ddl) throws SQLException {
+        CopyIn copy = startBulkCopy("cells");
+second.execute(ddl);
+        assertThatThrownBy(copy::endCopy).hasMessageContaining("concurrent schema change");
+        assertThat(second.query("SELECT count(*) FROM cells")).isEqualTo("0");
+    }
+
+    @Test
+    void bulkWriteContinuesAfterAnAddedColumn() throws SQLException {
+        CopyIn copy = startBulkCopy("cells (k, s, v, w)");
+second.execute("ALTER TABLE cells ADD x int DEFAULT 4");
+        copy.endCopy();
+        assertThat(second.query("SELECT v, w, x, count(*) FROM cells GROUP BY 1, 2, 3"))
+                .isEqualTo("2,3,4,300");
     }
 
     @Test
@@ -149,6 +174,18 @@ class StatementBoundaryIT extends TwoSessionFixture {
         first.execute(SET_PER_KEY, "INSERT INTO cells SELECT s, s FROM generate_series(1, 200) s");
         assertThat(executeUpdate("DELETE FROM cells WHERE s IN (SELECT s FROM cells ORDER BY random() LIMIT 20)"))
                 .isEqualTo(20);
+    }
+
+    /** Sends enough rows for a bulk write, but too few to fill a batch. */
+    private CopyIn startBulkCopy(String target) throws SQLException {
+        first.execute(SET_PER_KEY, "ALTER TABLE cells ADD w int");
+        CopyIn copy = first.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + target + " FROM STDIN");
+        for (int k = 0; k < 300; k++) {
+            byte[] line = (k + "\t1\t2\t3\n").getBytes(UTF_8);
+            copy.writeToCopy(line, 0, line.length);
+        }
+        copy.flushCopy();
+        return copy;
     }
 
     private int executeUpdate(String sql) throws SQLException {
