@@ -188,9 +188,9 @@ final class BulkWriter {
         });
     }
 
-    /** Divides a batch that was enlarged to keep a key whole, if it has exceeded the size limit of a transaction. */
+    /** Divides a batch that was enlarged to keep a key whole, if it is too large for one transaction. */
     private boolean requeueHalves(Batch batch, SqlError failure) {
-        if (!failure.sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED)
+        if (!List.of(SqlState.PROGRAM_LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(failure.sqlState())
                 || maxRunBytes == 0
                 || batch.rows.rowCount() < 2
                 || batch.rows.sizeBytes() <= session.lane().resources().tuning().bulkBatchBytes()) {

@@ -76,7 +76,7 @@ class StatementBoundaryIT extends TwoSessionFixture {
             })
     void bulkWriteDoesNotContinueInOtherColumns(String ddl) throws SQLException {
         CopyIn copy = startBulkCopy("cells");
-second.execute(ddl);
+        second.execute(ddl);
         assertThatThrownBy(copy::endCopy).hasMessageContaining("concurrent schema change");
         assertThat(second.query("SELECT count(*) FROM cells")).isEqualTo("0");
     }
@@ -84,7 +84,7 @@ second.execute(ddl);
     @Test
     void bulkWriteContinuesAfterAnAddedColumn() throws SQLException {
         CopyIn copy = startBulkCopy("cells (k, s, v, w)");
-second.execute("ALTER TABLE cells ADD x int DEFAULT 4");
+        second.execute("ALTER TABLE cells ADD x int DEFAULT 4");
         copy.endCopy();
         assertThat(second.query("SELECT v, w, x, count(*) FROM cells GROUP BY 1, 2, 3"))
                 .isEqualTo("2,3,4,300");
@@ -179,7 +179,8 @@ second.execute("ALTER TABLE cells ADD x int DEFAULT 4");
     /** Sends enough rows for a bulk write, but too few to fill a batch. */
     private CopyIn startBulkCopy(String target) throws SQLException {
         first.execute(SET_PER_KEY, "ALTER TABLE cells ADD w int");
-        CopyIn copy = first.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + target + " FROM STDIN");
+        CopyIn copy =
+                first.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + target + " FROM STDIN");
         for (int k = 0; k < 300; k++) {
             byte[] line = (k + "\t1\t2\t3\n").getBytes(UTF_8);
             copy.writeToCopy(line, 0, line.length);
