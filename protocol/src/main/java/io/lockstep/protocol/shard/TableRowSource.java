@@ -121,7 +121,8 @@ final class TableRowSource implements RowSource {
                 && idleCursors.getFirst().tryReservePage()) {
             idleCursors.removeFirst().requestPage();
         }
-        boolean isLast = pages.isEmpty() && activeCursors.isEmpty();
+        boolean isLast =
+                pages.isEmpty() && activeCursors.isEmpty() && idleCursors.isEmpty() && idleWideCursors.isEmpty();
         if (page != null || isLast) {
             request.deliverPage(new RowPage(
                     page == null ? List.of() : PackedRows.decodeLazily(page.packedRows(), decoder), isLast));
@@ -204,6 +205,7 @@ final class TableRowSource implements RowSource {
                 request.fail(failure.error());
                 return;
             }
+            hasWidePage &= !isWide;
             isWide = true;
             // The margin saves a round trip for each slightly wider row.
             maxRowBytes = failure.refusedRowBytes() + MAX_NARROW_ROW_BYTES;
