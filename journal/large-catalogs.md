@@ -24,6 +24,7 @@ At the limits of such a node, 18,211 tables and 1,024 views, the live heap was 1
   Deltas now carry only the mutable part. Complete metadata is rate-limited, and is encoded and decoded off the event loop.
 - Measuring the catalog's size in the leader's constructor cost three elections at each start. It now happens at the first schema change.
 - 1,024 start cuts displaced each other among a shard's 64 pins, and each new pin started a log read. Those reads now queue.
+  The nodes then survived, but no scan finished in ten minutes. So a projector without a checkpoint no longer replays from an expired start cut.
 
 The first narrowed statement catalog also lacked tables that the lock groups need, which the random statement tests found.
 

@@ -14,6 +14,7 @@ import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.stage.RowReceiver;
 import io.lockstep.projector.stage.Stage;
+import io.lockstep.projector.stage.StageCheckpoint;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.projector.stage.ViewChangeRelay;
 import io.lockstep.projector.state.StageState;
@@ -210,6 +211,12 @@ final class StageReplica implements OperatorResources {
     private void startStage() {
         Cut startCut = definition.startCut();
         try {
+            // Shards may still have that history, but hundreds of dataflows that replay it at once never finish.
+            if (startCut.number() < services.cluster().metadata().retainedCut().number()
+                    && StageCheckpoint.read(services.stages().store(), id) == null) {
+                throw new InputUnavailableException(
+                        "it has no checkpoint, and its start cut " + startCut.number() + " has expired");
+            }
             stage = new Stage(
                     id,
                     startCut.number(),
