@@ -19,6 +19,10 @@ final class Choices {
         return random.nextInt(minimum, maximum + 1);
     }
 
+    long drawSeed() {
+        return random.nextLong();
+    }
+
     boolean drawBoolean(double probability) {
         return random.nextDouble() < probability;
     }

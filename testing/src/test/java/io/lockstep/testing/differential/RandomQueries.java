@@ -12,7 +12,12 @@ record RandomQueries(Choices choices, List<FromItem> relations) {
 
     /** Returns a query without enclosing parentheses, whose columns are named c0, c1, and so on. */
     FromItem drawQuery() {
-        return drawQuery(MAX_SCAN_COUNT, 0);
+        return drawQuery(MAX_SCAN_COUNT);
+    }
+
+    /** The same with at most {@code maxScanCount} table scans. */
+    FromItem drawQuery(int maxScanCount) {
+        return drawQuery(maxScanCount, 0);
     }
 
     private FromItem drawQuery(int maxScanCount, int depth) {

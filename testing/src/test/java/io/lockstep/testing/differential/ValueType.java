@@ -1,6 +1,10 @@
 package io.lockstep.testing.differential;
 
 import com.google.common.collect.ImmutableList;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The column types of random schemas. Each has few values, so that joins match and groups collide. */
 enum ValueType {
@@ -16,7 +20,10 @@ enum ValueType {
             "00000000-0000-0000-0000-000000000001",
             "7fffffff-0000-4000-8000-00000000000a",
             "f0000000-0000-4000-8000-000000000000"),
-    BYTEA(ImmutableList.of("bytea"), "\\x", "\\x00", "\\x00ff");
+    BYTEA(ImmutableList.of("bytea"), "\\x", "\\x00", "\\x00ff"),
+    REAL(ImmutableList.of("real"), "0.1", "2.5", "-3", "16777216"),
+    CHAR(ImmutableList.of("char(4)"), "", "a", "a ", "ab", "b"),
+    TIMESTAMPTZ(ImmutableList.of("timestamptz"), "2024-02-29 08:00:00+00", "2024-03-01 02:00:00+02");
 
     private final ImmutableList<String> columnTypes;
     private final ImmutableList<String> values;
@@ -29,7 +36,72 @@ enum ValueType {
     static ValueType draw(Choices choices) {
         return choices.drawBoolean(0.75)
                 ? choices.drawOneOf(INTEGER, INTEGER, NUMERIC, TEXT)
-                : choices.drawOneOf(values());
+                : choices.drawElement(Stream.of(values())
+                        .filter(ValueType::isUsableInRandomViews)
+                        .toList());
+    }
+
+    /** Returns whether a view may compute, group and index by any random expression of this type. */
+    boolean isUsableInRandomViews() {
+        return this != REAL && this != CHAR && this != TIMESTAMPTZ;
+    }
+
+    /** Returns the types that compare with this one without a cast, including itself. */
+    List<ValueType> listComparableTypes() {
+        return switch (this) {
+            case INTEGER, NUMERIC, FLOAT8, REAL -> List.of(INTEGER, NUMERIC, FLOAT8, REAL);
+            case TEXT, CHAR -> List.of(TEXT, CHAR);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
+            default -> List.of(this);
+        };
+    }
+
+    /** Returns a type that holds the values of all column types. */
+    String getWidestType() {
+        return this == INTEGER ? "bigint" : columnTypes.getFirst();
+    }
+
+    String drawCommonValue(Choices choices) {
+        return choices.drawElement(values);
+    }
+
+    /** Draws from enough values that a new key seldom collides. */
+    String drawRareValue(Choices choices) {
+        int number = choices.drawInt(0, 250);
+        LocalDate date = LocalDate.of(2024, 1, 1).plusDays(number);
+        return switch (this) {
+            case INTEGER -> Integer.toString(number - 20);
+            case NUMERIC, FLOAT8, REAL -> BigDecimal.valueOf(number - 20L, 1).toString();
+            case TEXT, CHAR -> choices.drawOneOf("a", "b", "é", "_") + number;
+            case DATE -> date.toString();
+            case TIMESTAMP, TIMESTAMPTZ -> date + choices.drawOneOf(" 00:00:00", " 10:00:00");
+            case UUID_VALUE -> "%02x000000-0000-4000-8000-000000000000".formatted(number);
+            case BYTEA -> "\\x%02xff".formatted(number);
+            case BOOLEAN -> drawCommonValue(choices);
+        };
+    }
+
+    /** Returns a value at or beyond a limit of one of the column types. */
+    String drawExtremeValue(Choices choices) {
+        return switch (this) {
+            case INTEGER ->
+                choices.drawOneOf(
+                        "32767",
+                        "32768",
+                        "-32769",
+                        "2147483647",
+                        "2147483648",
+                        "-2147483649",
+                        "9223372036854775807",
+                        "-9223372036854775808");
+            case NUMERIC -> choices.drawOneOf("0.0000001", "2.504", "9223372036854775808", "-99999999999999999999.5");
+            case FLOAT8, REAL -> choices.drawOneOf("Infinity", "-Infinity", "NaN", "-0");
+            case TEXT, CHAR -> choices.drawOneOf("a" + " ".repeat(25), "ab".repeat(15), "\uD83D\uDE00", "\uFFFD");
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> choices.drawOneOf("infinity", "-infinity", "0001-01-01");
+            case UUID_VALUE -> "ffffffff-ffff-ffff-ffff-ffffffffffff";
+            case BYTEA -> "\\xffff";
+            case BOOLEAN -> drawCommonValue(choices);
+        };
     }
 
     String drawColumnType(Choices choices) {
@@ -37,6 +109,6 @@ enum ValueType {
     }
 
     String drawLiteral(Choices choices) {
-        return "'" + choices.drawElement(values) + "'::" + columnTypes.getFirst();
+        return "'" + drawCommonValue(choices) + "'::" + columnTypes.getFirst();
     }
 }
