@@ -38,12 +38,12 @@ final class DatabasePair implements AutoCloseable {
         executeOn(lockstep, sql);
     }
 
-    /** Runs a transaction, which must change the same numbers of rows on both or fail with the same SQLSTATE. */
-    void executeTransaction(List<String> statements) throws SQLException {
+    /** Runs a transaction, which must change the same numbers of rows on both or fail with the same SQLSTATE. Returns whether it committed a change. */
+    boolean executeTransaction(List<String> statements) throws SQLException {
         history.add("BEGIN; " + String.join("; ", statements) + "; COMMIT");
-        assertThat(tryTransaction(lockstep, statements))
-                .as("%s", statements)
-                .isEqualTo(tryTransaction(postgres, statements));
+        List<String> expected = tryTransaction(postgres, statements);
+        assertThat(tryTransaction(lockstep, statements)).as("%s", statements).isEqualTo(expected);
+        return !expected.getLast().startsWith("SQLSTATE") && !expected.stream().allMatch("0 rows"::equals);
     }
 
     /** Compares the rows, in order only if {@code query} has an ORDER BY, and returns their count. */

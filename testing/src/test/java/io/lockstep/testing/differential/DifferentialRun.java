@@ -1,5 +1,6 @@
 package io.lockstep.testing.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class DifferentialRun {
     private final List<FromItem> views = new ArrayList<>();
     private final List<ViewIndex> indexes = new ArrayList<>();
     private final Set<String> nonEmptyViews = new HashSet<>();
+    private int changeCount;
 
     DifferentialRun(DatabasePair databases, long seed) {
         this.databases = databases;
@@ -51,6 +53,7 @@ final class DifferentialRun {
             hook.run(databases, choices);
             compareViews();
         }
+        assertThat(changeCount).as("transactions that changed rows").isGreaterThanOrEqualTo(STEP_COUNT);
         for (RandomTable table : tables) {
             databases.execute("DROP TABLE " + table.toFromItem().sql() + " CASCADE");
         }
@@ -100,7 +103,8 @@ final class DifferentialRun {
                     "REFRESH MATERIALIZED VIEW " + choices.drawElement(views).sql());
         }
         for (int remaining = choices.drawInt(1, 8); remaining > 0; remaining--) {
-            databases.executeTransaction(choices.drawElement(tables).drawTransaction());
+            changeCount +=
+                    databases.executeTransaction(choices.drawElement(tables).drawTransaction()) ? 1 : 0;
         }
     }
 

@@ -45,6 +45,7 @@ class ExpressionSemanticsIT {
     void evaluatesExpressionsLikePostgres(String timeZone) throws Exception {
         List<String> expressions = StatementTemplates.readStatements("expressions.txt");
         List<String> differences = new ArrayList<>();
+        int valueCount = 0;
         try (TestPostgres postgres = TestPostgres.start();
                 Connection connection = postgres.connect();
                 Statement statement = connection.createStatement()) {
@@ -53,12 +54,15 @@ class ExpressionSemanticsIT {
             for (String expression : expressions) {
                 String expected = evaluateInPostgres(statement, "SELECT " + expression);
                 String actual = evaluateInProcess("SELECT " + expression, TimeZones.parse(timeZone));
+                valueCount += expected.matches("[0-9A-Z]{5}") ? 0 : 1;
                 if (!actual.equals(expected)) {
                     differences.add("%n%s: expected %s, actual %s".formatted(expression, expected, actual));
                 }
             }
         }
-        assertThat(expressions).isNotEmpty();
+        assertThat(valueCount)
+                .as("expressions that gave a value, not a SQLSTATE")
+                .isGreaterThan(expressions.size() / 3);
         assertThat(differences)
                 .as("differences in %d expressions", expressions.size())
                 .isEmpty();

@@ -33,6 +33,7 @@ class QuerySemanticsIT {
     void runsQueriesLikePostgres() throws Exception {
         List<String> statements = new ArrayList<>(StatementTemplates.readStatements("queries.txt"));
         List<String> differences = new ArrayList<>();
+        int resultCount = 0;
         try (TestPostgres postgres = TestPostgres.start();
                 TestCluster cluster = TestCluster.start();
                 Connection reference = postgres.connect();
@@ -44,12 +45,13 @@ class QuerySemanticsIT {
             for (String sql : statements) {
                 List<String> expected = executeStatement(reference, sql);
                 List<String> actual = executeStatement(lockstep, sql);
+                resultCount += expected.size() > 1 ? 1 : 0;
                 if (!actual.equals(expected)) {
                     differences.add("%n%s: expected %.200s, actual %.200s".formatted(sql, expected, actual));
                 }
             }
         }
-        assertThat(statements).isNotEmpty();
+        assertThat(resultCount).as("queries that gave a result, not a SQLSTATE").isGreaterThan(statements.size() / 3);
         assertThat(differences)
                 .as("differences in %d queries", statements.size())
                 .isEmpty();
