@@ -86,8 +86,9 @@ public record TableColumn(
         return new TableColumn(name, type, isNotNull, defaultValue, identity, newValue, isDropped, defaultSource);
     }
 
+    /** Keeps {@code missingValue}: an index that is built meanwhile is not rebuilt if a rollback restores the column. */
     public TableColumn markDropped() {
-        return new TableColumn(name, type, false, null, Identity.NONE, null, true, null);
+        return new TableColumn(name, type, false, null, Identity.NONE, missingValue, true, null);
     }
 
     /** Compares a bytea {@code missingValue} by content, so that a table equals its decoded copy. */

@@ -1,6 +1,7 @@
 package io.lockstep.testing.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -156,6 +156,23 @@ class SchemaTransactionSimulationTest {
     }
 
     @Test
+    void indexHasTheDefaultOfARestoredColumn() {
+        resetSchema();
+        cluster.executeSql(0, "CREATE INDEX ON items (amount)");
+        cluster.executeSql(0, "ALTER TABLE items ADD a int DEFAULT 7");
+        cluster.executeSql(
+                0,
+                "BEGIN",
+                "ALTER TABLE items DROP a",
+                "ALTER TABLE items ADD b int",
+                "SELECT b FROM items",
+                "ROLLBACK");
+
+        assertThat(cluster.executeSql(0, "SELECT a FROM items WHERE amount = 1"))
+                .containsExactly("7");
+    }
+
+    @Test
     void newUniqueIndexCoversTheRowsWrittenBeforeIt() {
         resetSchema();
         cluster.executeSql(0, "BEGIN", ADD_ITEM, "CREATE UNIQUE INDEX ON items (k, amount)", "COMMIT");
