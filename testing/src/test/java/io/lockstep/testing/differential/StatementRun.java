@@ -40,9 +40,8 @@ final class StatementRun implements AutoCloseable {
     StatementRun(StatementEnvironment environment, long seed) throws SQLException {
         this.environment = environment;
         Choices choices = new Choices(seed);
-        StatementClient.Kind kind =
-                StatementClient.Kind.values()[Math.floorMod(seed, StatementClient.Kind.values().length)];
-        atomicity = Atomicity.values()[Math.floorMod(seed, Atomicity.values().length)];
+        StatementClient.Kind kind = selectRoundRobin(StatementClient.Kind.values(), seed);
+        atomicity = selectRoundRobin(Atomicity.values(), seed);
         prefix = "s" + seed + "_";
         description = "seed %d, %s, %s".formatted(seed, kind, environment.tuning());
 
@@ -164,6 +163,10 @@ final class StatementRun implements AutoCloseable {
         assertThat(actual.subtract(expected))
                 .as("rows of %s that only one server has", subject)
                 .isEqualTo(expected.subtract(actual));
+    }
+
+    private static <T> T selectRoundRobin(T[] elements, long seed) {
+        return elements[Math.floorMod(seed, elements.length)];
     }
 
     private String formatUrl(int nodeId) {

@@ -12,6 +12,8 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,18 +65,25 @@ final class SqlCompatibilityIT {
     private static void assertSameOutcomes(String script, String queryMode) throws SQLException {
         String option = "&preferQueryMode=" + queryMode;
         SoftAssertions assertions = new SoftAssertions();
+        List<String> outcomes = new ArrayList<>();
         try (Connection actual = DriverManager.getConnection(cluster.getJdbcUrl(1) + option);
                 Connection expected = DriverManager.getConnection(postgres.getJdbcUrl() + option)) {
             assertThat(describeOutcome(actual, "SET lockstep.atomicity = 'per_key'"))
                     .isEqualTo("0 rows");
             for (String sql : SqlText.split(script)) {
+                outcomes.add(describeOutcome(actual, sql));
                 assertions
-                        .assertThat(describeOutcome(actual, sql))
+                        .assertThat(outcomes.getLast())
                         .as("%s", sql.strip())
                         .isEqualTo(describeOutcome(expected, sql));
             }
         }
         assertions.assertAll();
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.startsWith("SQLSTATE"))
+                        .count())
+                .as("successful statements")
+                .isGreaterThan(outcomes.size() / 3);
     }
 
     private static String describeOutcome(Connection connection, String sql) {
