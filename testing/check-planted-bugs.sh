@@ -22,7 +22,7 @@ run_test() {
   test_file=$(find -- * -name "$1.java")
   ./mvnw -q -B -pl "${test_file%%/*}" -am compile surefire:test -Dmaven.main.skip -Dtest="$1" \
     -Dsurefire.failIfNoSpecifiedTests=false -Dseeds="${SEEDS:-$seeds}" -DseedThreads="${THREADS:-4}" \
-    -DstopAtFailure="$2" </dev/null
+    -DstopAtFailure="${2/seeds failed/.}" </dev/null
 }
 
 exit_status=0

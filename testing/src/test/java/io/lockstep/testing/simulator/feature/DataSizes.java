@@ -16,6 +16,8 @@ record DataSizes(int keyLength, int groupLength, int payloadLength, int unusedTa
     /** Slightly below the limit of a view's key, which includes its other columns. */
     static final int MAX_VIEW_KEY_LENGTH = 250_000;
 
+    private static final int TRANSACTION_BYTES = 100_000;
+
     static DataSizes drawSizes(Simulation simulation) {
         return new DataSizes(
                 drawSize(simulation, 300, 8_000),
@@ -29,9 +31,14 @@ record DataSizes(int keyLength, int groupLength, int payloadLength, int unusedTa
         return keyLength + groupLength + payloadLength;
     }
 
-    /** Real nodes have at least 32 times the memory of the largest row. */
+    /** Returns the most rows that one transaction writes: fewer when they are wide. */
+    int getMaxRowCount() {
+        return Math.clamp(TRANSACTION_BYTES / getRowLength(), 2, 40);
+    }
+
+    /** The limits on rows and transactions depend on a node's memory, and no workload expects a refusal. */
     long computeMinMemoryBytes() {
-        return 64L * getRowLength();
+        return 64L * getMaxRowCount() * getRowLength();
     }
 
     List<String> listCatalogStatements() {

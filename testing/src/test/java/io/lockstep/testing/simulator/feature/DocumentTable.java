@@ -17,9 +17,6 @@ import java.util.stream.Stream;
 final class DocumentTable {
     static final int DOCUMENT_COUNT = 4;
 
-    /** Limits the rows of a version when rows are wide. */
-    private static final int VERSION_BYTES = 100_000;
-
     private static final int CATEGORY_COUNT = 3;
 
     final String name;
@@ -41,10 +38,8 @@ final class DocumentTable {
         this.context = context;
         this.name = name;
         random = context.cluster.simulation().random();
-        maxRowCount = Math.clamp(
-                VERSION_BYTES / context.sizes.getRowLength(),
-                2,
-                context.cluster.simulation().drawElement(List.of(3, 8, 40)));
+        maxRowCount = Math.min(
+                context.sizes.getMaxRowCount(), context.cluster.simulation().drawElement(List.of(3, 8, 40)));
     }
 
     List<String> listSchemaStatements(String... viewStatements) {
