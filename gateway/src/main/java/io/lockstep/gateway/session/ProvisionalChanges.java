@@ -49,7 +49,7 @@ public final class ProvisionalChanges {
     CompletableFuture<Void> publish(
             CatalogChange change, @Nullable Catalog base, Supplier<CompletableFuture<Void>> verification) {
         checkInEffect(session.lane().cluster().metadata().catalog());
-        lock = tableLocks.createLock(List.of(), List.of());
+        lock = tableLocks.createLock(List.of(), List.of(), List.of());
         isInDoubt = true;
         return SchemaPublisher.publish(
                         session, new CatalogChange.Provisional(lock, !hasPublished, change), base, List.of())

@@ -10,6 +10,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.CatalogUndo;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -78,7 +79,7 @@ public final class TableLocks {
                                 < table.columns().size())
                 .map(Table::id)
                 .toList();
-        return createLockChange(blocksWrites ? tableIds : List.of(), List.copyOf(after.listChangedIds(before)));
+        return createLockChange(blocksWrites ? tableIds : List.of(), CatalogUndo.listRequiredIds(before, after), CatalogUndo.listRequiredNames(before, after));
     }
 
     /** Returns the lock that keeps other sessions from invalidating the plans on {@code tableIds}. */
@@ -89,19 +90,19 @@ public final class TableLocks {
                 .map(Table::id)
                 .distinct()
                 .toList();
-        return createLockChange(List.of(), pinnedIds);
+        return createLockChange(List.of(), pinnedIds, List.of());
     }
 
-    private CatalogChange createLockChange(List<Integer> tableIds, List<Integer> pinnedIds) {
+    private CatalogChange createLockChange(List<Integer> tableIds, List<Integer> pinnedIds, List<String> reservedNames) {
         needsRelease = true;
-        return new CatalogChange.LockTables(createLock(tableIds, pinnedIds));
+        return new CatalogChange.LockTables(createLock(tableIds, pinnedIds, reservedNames));
     }
 
     Stream<LockId> streamHeldLocks() {
         return Stream.ofNullable(ownerId).map(LockId.Tables::new);
     }
 
-    TableLock createLock(List<Integer> tableIds, List<Integer> pinnedIds) {
+    TableLock createLock(List<Integer> tableIds, List<Integer> pinnedIds, List<String> reservedNames) {
         Lane lane = session.lane();
         if (ownerId == null) {
             ownerId = new UUID(
@@ -110,7 +111,7 @@ public final class TableLocks {
         int nodeId = lane.runtime().nodeId();
         long incarnation =
                 requireNonNull(lane.cluster().metadata().nodes().get(nodeId)).incarnation();
-        return new TableLock(ownerId, nodeId, incarnation, tableIds, null, pinnedIds);
+        return new TableLock(ownerId, nodeId, incarnation, tableIds, null, pinnedIds, reservedNames);
     }
 
     /** Never fails. */

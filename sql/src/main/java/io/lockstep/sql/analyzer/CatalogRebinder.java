@@ -71,7 +71,8 @@ public final class CatalogRebinder {
                         lock.incarnation(),
                         lock.tableIds(),
                         new UndoRecord(undo.changedIds(), rebindSubset(stored, undo.originals(), viewValidator)),
-                        lock.pinnedIds());
+                        lock.pinnedIds(),
+                        lock.reservedNames());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {

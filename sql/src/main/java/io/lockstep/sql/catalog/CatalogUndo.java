@@ -3,11 +3,14 @@ package io.lockstep.sql.catalog;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Derives the change that takes back the difference between two catalog versions. */
@@ -58,6 +61,31 @@ public final class CatalogUndo {
             }
         }
         return new CatalogChange.Undo(changes);
+    }
+
+    /** Returns the relations that {@link #createUndo} needs unchanged: the changed ones, and those that they may have ceased to use. */
+    public static List<Integer> listRequiredIds(Catalog before, Catalog after) {
+        Set<Integer> ids = new TreeSet<>(after.listChangedIds(before));
+        Catalog originals = selectOriginals(before, after);
+        originals.views().stream().filter(view -> !view.sql().equals(after.getView(view.id()).sql())).forEach(view -> ids.addAll(view.listInputIds()));
+        for (Table table : originals.tables()) {
+            ids.addAll(Sets.difference(listIdsInDefaults(table), listIdsInDefaults(after.getTable(table.id()))));
+        }
+        return List.copyOf(ids);
+    }
+
+    /** Returns the names that are free in {@code after}, and that {@link #createUndo} restores. */
+    public static List<String> listRequiredNames(Catalog before, Catalog after) {
+        return selectOriginals(before, after).getRelations().stream()
+                .map(CatalogObject::name)
+                .filter(name -> after.findRelation(name) == null)
+                .toList();
+    }
+
+    private static Set<Integer> listIdsInDefaults(Table table) {
+        Set<Integer> ids = new TreeSet<>();
+        table.columns().forEach(column -> ids.addAll(column.getReferencedRelationIds()));
+        return ids;
     }
 
     /** Returns the change that removes from {@code current} only the constraints that {@code after} added. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param undo what reverts the owner's {@link CatalogChange.Provisional} changes; null if its gateway undoes the changes
  * @param pinnedIds the relations whose definitions others may neither change nor build on, although they may write them
+ * @param reservedNames the former names of renamed relations, which others may not take
  */
 public record TableLock(
         UUID ownerId,
@@ -22,7 +23,8 @@ public record TableLock(
         long incarnation,
         List<Integer> tableIds,
         @Nullable UndoRecord undo,
-        List<Integer> pinnedIds) {
+        List<Integer> pinnedIds,
+        List<String> reservedNames) {
     /** Refuses a schema change that conflicts with the lock of another transaction. */
     public static final SqlError CONFLICT = new SqlError(
             SqlState.LOCK_NOT_AVAILABLE, "an open transaction has dropped, truncated or altered a related relation");
@@ -30,6 +32,7 @@ public record TableLock(
     public TableLock {
         // Absent from the stored locks of 0.3.0.
         pinnedIds = Objects.requireNonNullElse(pinnedIds, List.of());
+        reservedNames = Objects.requireNonNullElse(reservedNames, List.of());
     }
 
     /** Returns the tables that the owner has provisionally created or truncated, which nobody else may read yet. */
@@ -56,7 +59,7 @@ public record TableLock(
             }
         }
         UndoRecord extended = Objects.requireNonNullElse(undo, UndoRecord.EMPTY).extend(before, after);
-        return new TableLock(ownerId, nodeId, incarnation, List.copyOf(lockedIds), extended, pinnedIds);
+        return new TableLock(ownerId, nodeId, incarnation, List.copyOf(lockedIds), extended, pinnedIds, reservedNames);
     }
 
     /** A deletion in an ancestor would not find the rows that an undo restores, and would leave them without a parent. */

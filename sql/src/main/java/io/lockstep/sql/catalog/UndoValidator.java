@@ -22,7 +22,7 @@ public final class UndoValidator {
             if (undo == null) {
                 if (!isOwner
                         && !(change instanceof CatalogChange.Undo)
-                        && affectsAny(before, after, lock.pinnedIds())) {
+                        && (affectsAny(before, after, lock.pinnedIds()) || takesAnyName(before, after, lock.reservedNames()))) {
                     throw new SqlException(TableLock.CONFLICT);
                 }
                 continue;
@@ -56,12 +56,16 @@ public final class UndoValidator {
         };
     }
 
-    /** Returns whether a change alters or drops one of the relations {@code ids}, or adds a view, index or foreign key on one. */
+    /** Returns whether a change alters or drops one of the relations {@code ids}, or adds a view, index, foreign key or default that uses one. */
     private static boolean affectsAny(Catalog before, Catalog after, List<Integer> ids) {
         return after.listChangedIds(before).stream().anyMatch(id -> dependsOn(after, id, ids))
                 || ids.stream()
-                        .anyMatch(id -> !Lists.transform(before.listReferencingTables(id), Table::id)
-                                .containsAll(Lists.transform(after.listReferencingTables(id), Table::id)));
+                        .anyMatch(id -> !Lists.transform(before.listDependents(id, Table.class), Table::id)
+                                .containsAll(Lists.transform(after.listDependents(id, Table.class), Table::id)));
+    }
+
+    private static boolean takesAnyName(Catalog before, Catalog after, List<String> names) {
+        return names.stream().anyMatch(name -> before.findRelation(name) == null && after.findRelation(name) != null);
     }
 
     /** Returns whether the relation {@code id} is one of {@code ids}, or a view or index that is computed from one. */
