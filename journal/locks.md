@@ -24,7 +24,8 @@ groups under open transactions.
 
 **Programs that can now deadlock:** transactions of several requests that use two unconnected tables under one value in opposite
 order. A scan counts as a use, because it reads the rows under the locked value through the transaction. A request takes all its tables
-at once and holds nothing while it waits. Bulk batches and pipelined `per_key` blocks lock their values in ascending order and are never victims.
+at once and holds nothing while it waits. Bulk batches and pipelined `per_key` blocks lock their values in ascending order and are not victims,
+unless a batch's session also holds `FOR UPDATE` locks: two such bulk writes waited for each other forever in the first version.
 
 **Views take no lock.** Locking their tables would make a checkout of customer 1 that reads a product page block product 1. So a
 view over an unconnected table can now change under a locked value; the changelog has the upgrade step.
@@ -66,3 +67,6 @@ The cost on the write path was not measured; an uncontended transaction of one r
 
 We missed that cached statements keep only the tables that they use, so a group of three tables failed with `42P01` until the random
 statement tests found it.
+
+A request with a stale plan at first kept its locks. With six autocommit writers on one value, that caused 5 deadlocks in 82 migrations that
+added and filled a column, and one in 186 rounds of adding a foreign key. Such a request now releases the locks that it added.

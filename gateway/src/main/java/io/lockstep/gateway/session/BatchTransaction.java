@@ -49,9 +49,16 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
         return Stream.concat(owner.streamHeldLocks(), Stream.of(transaction.getLockId()));
     }
 
+    /** Batches lock their keys in ascending order, but the row locks of the session are outside that order. */
     @Override
     public boolean isAbortable() {
-        return false;
+        return !session.transaction().getLockedKeys().isEmpty();
+    }
+
+    /** All batches of a session have one rank as victims. Otherwise two sessions could each lose a batch. */
+    @Override
+    public long getStartTimestamp(long waitStartTimestamp) {
+        return session.transaction().getTimestamp();
     }
 
     private void commit(ShardStatement statement, Consumer<ShardResult> callback) {

@@ -11,6 +11,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.type.DateTimes;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,11 @@ final class LockWaitReporter implements Cancellable {
         default boolean isAbortable() {
             return true;
         }
+
+        /** Returns the timestamp by which the victim is selected: the latest one of a cycle. */
+        default long getStartTimestamp(long waitStartTimestamp) {
+            return waitStartTimestamp;
+        }
     }
 
     private final Session session;
@@ -53,7 +59,8 @@ final class LockWaitReporter implements Cancellable {
         this.loop = session.lane().loop();
         this.wait = wait;
         this.waitId = new UUID(loop.random().nextLong(), loop.random().nextLong());
-        this.startMicros = loop.wallClockMicros() - NANOSECONDS.toMicros(elapsedNanos);
+        this.startMicros = wait.getStartTimestamp(
+                DateTimes.fromUnixMicros(loop.wallClockMicros()) - NANOSECONDS.toMicros(elapsedNanos));
         this.timer = loop.schedule(FIRST_REPORT_DELAY_NANOS - elapsedNanos, this::sendReport);
     }
 

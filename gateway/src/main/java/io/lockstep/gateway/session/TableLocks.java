@@ -79,7 +79,10 @@ public final class TableLocks {
                                 < table.columns().size())
                 .map(Table::id)
                 .toList();
-        return createLockChange(blocksWrites ? tableIds : List.of(), CatalogUndo.listRequiredIds(before, after), CatalogUndo.listRequiredNames(before, after));
+        return createLockChange(
+                blocksWrites ? tableIds : List.of(),
+                CatalogUndo.listRequiredIds(before, after),
+                CatalogUndo.listRequiredNames(before, after));
     }
 
     /** Returns the lock that keeps other sessions from invalidating the plans on {@code tableIds}. */
@@ -93,7 +96,8 @@ public final class TableLocks {
         return createLockChange(List.of(), pinnedIds, List.of());
     }
 
-    private CatalogChange createLockChange(List<Integer> tableIds, List<Integer> pinnedIds, List<String> reservedNames) {
+    private CatalogChange createLockChange(
+            List<Integer> tableIds, List<Integer> pinnedIds, List<String> reservedNames) {
         needsRelease = true;
         return new CatalogChange.LockTables(createLock(tableIds, pinnedIds, reservedNames));
     }

@@ -28,7 +28,7 @@ public sealed interface ControllerMessage extends Message {
      * States that a session keeps {@code heldLocks} until all of {@code awaitedLocks} have been released. It is repeated
      * while the wait lasts. Answered by {@link LockWaitStatus}.
      *
-     * @param startMicros the wall clock time at which the wait began, which only selects the victim of a deadlock
+     * @param startMicros the SQL timestamp at which the wait, or the transaction of a bulk write, began, which only selects the victim of a deadlock
      * @param isAbortable whether the waiting statement may be that victim
      * @param previousSequence the {@link LockWaitStatus#sequence} that the sender had received when it listed the locks
      */

@@ -105,9 +105,13 @@ public final class ShardTransaction {
     /** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
     public void rollback() {
         if (sent && !finished) {
-            client.submit(shardId, new Operation.Rollback(transactionId), _ -> {});
+            sendRollback();
         }
         finish();
+    }
+
+    private void sendRollback() {
+        client.submit(shardId, new Operation.Rollback(transactionId), _ -> {});
     }
 
     private void submit(
@@ -138,7 +142,10 @@ public final class ShardTransaction {
         lockAcquired |= result.error() == null || !result.statements().isEmpty();
         if (mode == Mode.COMMIT && result.error() == null) {
             finish();
-        } else if (!finished && !leased) {
+        } else if (finished) {
+            // The first rollback may have reached the leader before this request started the transaction.
+            sendRollback();
+        } else if (!leased) {
             leased = true;
             client.leases().add(shardId, transactionId);
         }

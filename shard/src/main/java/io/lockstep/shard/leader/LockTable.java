@@ -74,11 +74,18 @@ final class LockTable {
 
     /** Releases the locks that {@code claim} holds, and ends its wait. */
     void release(LockClaim claim) {
+        retainTables(claim, TableSet.EMPTY);
+    }
+
+    /** Reduces the locks of {@code claim} to {@code tables}, which it holds, and ends its wait. */
+    void retainTables(LockClaim claim, TableSet tables) {
         cancelWait(claim);
-        if (!claim.heldTables.isEmpty()) {
-            claim.heldTables = TableSet.EMPTY;
-            claim.requestedTables = TableSet.EMPTY;
-            removeHolder(claim, claim.keys.length);
+        if (!claim.heldTables.equals(tables)) {
+            claim.heldTables = tables;
+            claim.requestedTables = tables;
+            if (tables.isEmpty()) {
+                removeHolder(claim, claim.keys.length);
+            }
             serveWaiters(claim.keys, claim.keys.length);
         }
     }

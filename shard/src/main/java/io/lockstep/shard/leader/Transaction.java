@@ -4,6 +4,7 @@ import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.PlanSchema;
+import io.lockstep.shard.execution.TableSet;
 import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ final class Transaction {
     final WriteSet writeSet = new WriteSet();
     /** The definitions under which the earlier requests ran. */
     final List<PlanSchema> usedSchemas = new ArrayList<>();
+
+    /** The tables that the earlier requests have used. The other locks of {@link #claim} protect nothing yet. */
+    TableSet usedTables = TableSet.EMPTY;
 
     @Nullable
     TransactionStep runningStep;
@@ -58,6 +62,7 @@ final class Transaction {
     /** Ends the running step, which has executed {@code plans}. */
     void becomeIdle(List<CompiledPlan> plans) {
         for (CompiledPlan plan : plans) {
+            usedTables = usedTables.union(plan.lockedTables());
             if (!usedSchemas.contains(plan.schema())) {
                 usedSchemas.add(plan.schema());
             }

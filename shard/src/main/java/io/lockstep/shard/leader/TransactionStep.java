@@ -200,8 +200,13 @@ final class TransactionStep {
         }
         if (commits || operation.mode() == Mode.READ) {
             context.transactions.end(transaction);
+        } else if (schemaError == null) {
+            transaction.becomeIdle(plans);
         } else {
-            transaction.becomeIdle(schemaError == null ? plans : List.of());
+            // The new plans may need more tables, or wait for the session that changed the schema and needs these
+            // locks.
+            transaction.becomeIdle(List.of());
+            context.locks.retainTables(transaction.claim, transaction.usedTables);
         }
     }
 

@@ -67,7 +67,9 @@ public final class CatalogUndo {
     public static List<Integer> listRequiredIds(Catalog before, Catalog after) {
         Set<Integer> ids = new TreeSet<>(after.listChangedIds(before));
         Catalog originals = selectOriginals(before, after);
-        originals.views().stream().filter(view -> !view.sql().equals(after.getView(view.id()).sql())).forEach(view -> ids.addAll(view.listInputIds()));
+        originals.views().stream()
+                .filter(view -> !view.sql().equals(after.getView(view.id()).sql()))
+                .forEach(view -> ids.addAll(view.listInputIds()));
         for (Table table : originals.tables()) {
             ids.addAll(Sets.difference(listIdsInDefaults(table), listIdsInDefaults(after.getTable(table.id()))));
         }

@@ -22,7 +22,8 @@ public final class UndoValidator {
             if (undo == null) {
                 if (!isOwner
                         && !(change instanceof CatalogChange.Undo)
-                        && (affectsAny(before, after, lock.pinnedIds()) || takesAnyName(before, after, lock.reservedNames()))) {
+                        && (affectsAny(before, after, lock.pinnedIds())
+                                || takesAnyName(before, after, lock.reservedNames()))) {
                     throw new SqlException(TableLock.CONFLICT);
                 }
                 continue;

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long locks last, and how deadlocks end. Four nodes hold the data, and clients use three further ones. */
 class LockSimulationTest {
@@ -268,6 +269,75 @@ class LockSimulationTest {
     }
 
     @Test
+    void bulkWritesThatNeedEachOthersLockedKeysHaveOneVictim() {
+        List<SqlClient> clients = List.of(first, second);
+        clients.forEach(client -> execute(client, PER_KEY, "BEGIN"));
+        for (int key = 0; key < 20; key++) {
+            execute(clients.get(key % 2), "SELECT total FROM products WHERE id = " + key + " FOR UPDATE");
+        }
+
+        List<CompletableFuture<Response>> outcomes = clients.stream()
+                .map(client -> sendRequest(
+                        client,
+                        "INSERT INTO products SELECT id, 0 FROM generate_series(1, 5000) id ON CONFLICT DO NOTHING"))
+                .toList();
+
+        assertThat(awaitResponse(outcomes.getLast()).message()).startsWith("deadlock detected");
+        assertThat(awaitResponse(outcomes.getFirst()).message()).isNull();
+    }
+
+    @Test
+    void foreignKeyThatMergesTwoGroupsDoesNotDeadlockSingleStatements() {
+        waitForLeaderBalancing();
+        execute(first, "BEGIN", createIncrement("customers", 1), createIncrement("products", 1));
+        List<CompletableFuture<Response>> waiters = List.of(
+                sendRequest(second, createIncrement("customers", 1)),
+                sendRequest(third, createIncrement("products", 1)));
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.executeSql(0, "ALTER TABLE products ADD FOREIGN KEY (id) REFERENCES customers");
+
+        execute(first, "ROLLBACK");
+
+        assertThat(waiters).map(waiter -> awaitResponse(waiter).message()).containsOnlyNulls();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeWithAStalePlanDoesNotBlockTheMigrationThatItWaitsFor(boolean holdsAnotherGroup) {
+        waitForLeaderBalancing();
+        if (holdsAnotherGroup) {
+            execute(second, "BEGIN", createIncrement("products", 1));
+        }
+        execute(third, "BEGIN", createIncrement("customers", 1));
+        CompletableFuture<Response> waiter = sendRequest(second, createIncrement("customers", 1));
+        simulation.runFor(Duration.ofSeconds(1));
+        execute(first, "BEGIN", "ALTER TABLE customers ADD note text", "SELECT note FROM customers");
+        execute(third, "ROLLBACK");
+
+        execute(first, createIncrement("customers", 1), "COMMIT");
+
+        assertThat(awaitResponse(waiter).results()).containsExactly(List.of("2"));
+    }
+
+    @Test
+    void requestThatArrivesAfterItsRollbackKeepsNoLock() {
+        execute(first, "SET statement_timeout = 100", "BEGIN");
+        simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof ShardMessage.Request request
+                                && request.operation() instanceof Operation.Execute
+                        ? null
+                        : message);
+        CompletableFuture<Response> cancelled = sendRequest(first, createIncrement("customers", 1));
+        simulation.runFor(Duration.ofMillis(200));
+        simulation.network().setInterceptor((_, _, message) -> message);
+        assertThat(awaitResponse(cancelled).sqlState()).isEqualTo("57014");
+
+        assertThat(execute(second, "SET lock_timeout = '2s'", createIncrement("customers", 1)))
+                .containsExactly("1");
+    }
+
+    @Test
     void pipelinedStatementsLockTheirKeysInOrder() {
         execute(first, PER_KEY, "BEGIN", createIncrement("products", 1));
         CompletableFuture<Response> waiter =
@@ -319,6 +389,11 @@ class LockSimulationTest {
                         .sqlState())
                 .isEqualTo("08007");
         assertThat(execute(second, createIncrement("products", 1))).containsExactly("1");
+    }
+
+    /** A leader move would end a deadlock of requests that have not run a statement yet. */
+    private void waitForLeaderBalancing() {
+        simulation.runFor(TIMEOUT);
     }
 
     /** Sends each statement with COMMIT. The second one closes the cycle. */
