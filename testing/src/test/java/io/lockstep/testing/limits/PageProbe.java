@@ -16,9 +16,13 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-/** Reads a small view through every node at a fixed rate. Latency counts from the scheduled send time. */
+/**
+ * Reads a small view through every node at a fixed rate, over connections that spread across its event loops. Latency counts
+ * from the scheduled send time.
+ */
 final class PageProbe {
-    private static final Duration READ_INTERVAL = Duration.ofMillis(10);
+    private static final Duration READ_INTERVAL = Duration.ofMillis(80);
+    private static final int CONNECTIONS_PER_NODE = 8;
     private static final String PAGE_QUERY = "SELECT name FROM probe_page WHERE id = 1";
 
     private final TestCluster cluster;
@@ -41,8 +45,8 @@ final class PageProbe {
     /** Waits until the page is readable through every node, then starts the readers. */
     void start() throws SQLException {
         isRunning = true;
-        for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-            Connection connection = cluster.connect(nodeId);
+        for (int index = 0; index < nodeCount * CONNECTIONS_PER_NODE; index++) {
+            Connection connection = cluster.connect(index % nodeCount);
             try (Statement statement = connection.createStatement()) {
                 statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '10min'");
                 statement.execute(PAGE_QUERY);
