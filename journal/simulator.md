@@ -92,3 +92,34 @@ checked first, the script accepts it too. The rarest bug is a latest read that u
 
 A bug that needs a lost disk or a partition at the right instant shows in only a few seeds of 100, so the 40 seeds of CI are a smoke test.
 Run thousands after a change to recovery.
+
+## Feature workloads
+
+The cluster seeds reached 59% of the gateway's methods (712 of 1,207), and the wrong results of 0.3.0 were mostly in the rest.
+With the 15 workloads of `FeatureSimulationTest`, the CI seeds reach 93% (1,420 of 1,532).
+
+| Question | Choice |
+| --- | --- |
+| One scenario or two | Two, so that the rare recovery faults keep their cheap seeds. They share the fault schedule. |
+| Clients as callbacks or as threads | Coroutines. A migration or a transaction with savepoints has a dozen dependent steps. |
+| Writes with an unknown outcome | A session owns its keys or its table, and abandons them with a set of possible states. Shared rows are append-only lists, or a function of a version number. No order is searched for. |
+| Retryable errors | Allowed only once something explains them. A lock taken from an idle owner, and a conflict with unrelated DDL, both showed only as `40001`. |
+
+Before their fixes, the workloads showed the ignored range in `DELETE`, the lost lock, the half-committed `per_key` transaction and the backup
+without a table. They also found:
+
+- a cursor on a view that chose its cut at the first `FETCH`;
+- a change feed that omitted a progress row after a cut whose last frame was empty;
+- a pipelined `per_key` block that committed one key although a statement had failed, or reported the error of a later statement;
+- a block that got `23502` from the rows of another session's table, which had taken its predicted id;
+- an audit that waited forever for a worker whose node had restarted within a second (1 of 400 seeds);
+- `57014` after a successful `COMMIT`, an unreleased regression in query strings (6 of 500 seeds).
+
+The first version was too weak: it missed the planted bug "a failed commit is acknowledged" in 60 seeds, because a transaction was open for
+only milliseconds. With pauses before `COMMIT`, and faults timed after writes instead of after any request, 4 of 29 seeds detect it. Each of the 28
+planted bugs of these workloads fails within 35 seeds.
+
+Rows of megabytes first exhausted a 5 GiB heap, because the simulated disks and their old images are in it. A run now writes about 12 MiB. Nodes
+were first sized for the widest row, and one of 1 MiB then refused a transaction of 100 kB with `53200`. They are now sized for the largest transaction.
+
+On `c1ac445e`, with that sizing, feature seeds 3,001 to 3,200 passed.
