@@ -50,3 +50,12 @@ Rebuilding `order_history` (3 million rows) on that node at 25,000 operations/s,
 
 Without a rebuild the p99 ranged from 7 to 71 ms on this machine, so the noise exceeds the effect. An earlier process with
 the kept rule had 165 and 42 ms. The second variant was never committed.
+
+## A span ends without a cut
+
+A read timed out on an idle cluster after an upgrade. The end of a span is a metadata change, and only cuts woke the projector's stages.
+The periodic checkpoint request of any stage had hidden that, because it woke all stages. Once it woke only its own, the delay grew
+to 20 s. Metadata changes now wake the stages. View replicas, waiting reads and the audit already followed the metadata or polled it.
+
+That span should not have existed: the lag was the time between the last cuts before the downtime and the first after it. A dataflow's lag
+now counts for at most as long as the controller's leader has seen it run. The price is that a real backlog starts to merge up to 5 s later after a restart or a failover.

@@ -192,7 +192,11 @@ final class ProjectorWorker {
 
     private void start() {
         cluster.addCutListener(loop, services.stages().scheduler()::wake);
-        cluster.addMetadataListener(loop, this::applyPlacement);
+        cluster.addMetadataListener(loop, () -> {
+            applyPlacement();
+            // A stage may wait for the end of a span of merged cuts, which arrives without a cut.
+            services.stages().scheduler().wake();
+        });
         admission.addListener(loop, this::applyPlacement);
         applyPlacement();
         try {

@@ -18,9 +18,14 @@ final class ConditionTimer {
     }
 
     boolean hasHeld(long dataflowId, boolean condition, long durationNanos) {
+        return measureHeldNanos(dataflowId, condition) >= durationNanos && condition;
+    }
+
+    /** Returns 0 if {@code condition} is false. */
+    long measureHeldNanos(long dataflowId, boolean condition) {
         if (!condition) {
             reset(dataflowId);
-            return false;
+            return 0;
         }
         // Removed dataflows are forgotten once they are the majority, which takes amortized constant time.
         if (startNanosByDataflowId.size() > 2 * draft.metadata().dataflows().size()) {
@@ -29,6 +34,6 @@ final class ConditionTimer {
                     .retainAll(draft.metadata().dataflows().keySet());
         }
         long nowNanos = draft.loop().nowNanos();
-        return nowNanos - startNanosByDataflowId.computeIfAbsent(dataflowId, _ -> nowNanos) >= durationNanos;
+        return nowNanos - startNanosByDataflowId.computeIfAbsent(dataflowId, _ -> nowNanos);
     }
 }

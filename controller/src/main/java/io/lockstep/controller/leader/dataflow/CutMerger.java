@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -25,11 +27,13 @@ public final class CutMerger {
     private final Draft draft;
     private final CutChain committedCuts;
     private final DataflowHealth health;
+    private final ConditionTimer runningTimer;
 
     public CutMerger(Draft draft, CutChain committedCuts, DataflowHealth health) {
         this.draft = draft;
         this.committedCuts = committedCuts;
         this.health = health;
+        this.runningTimer = new ConditionTimer(draft);
     }
 
     public void updateSpans() {
@@ -47,20 +51,21 @@ public final class CutMerger {
         long retainedCut = draft.metadata().current().retainedCut().number();
         DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
         long appliedCut = position == null ? dataflow.definition().startCut().number() : position.appliedCut();
+        boolean isBuilding = dataflow.state() == Dataflow.State.BUILDING;
+        long runningNanos = runningTimer.measureHeldNanos(dataflow.id(), position != null || isBuilding);
         MergedCuts merged = dataflow.mergedCuts().compactBefore(retainedCut);
         MergedCuts.Span open = merged.findSpan(MergedCuts.OPEN);
         if (open != null && appliedCut + 1 < open.firstCut()) {
             return merged;
         }
         merged = merged.closeAt(latestCut);
-        boolean isBuilding = dataflow.state() == Dataflow.State.BUILDING;
         boolean isContinuation = !merged.spans().isEmpty()
                 && merged.spans().getLast().lastCut()
                         >= Math.max(retainedCut + 1, isBuilding ? 0 : dataflow.activeFromCut());
-        long lagMillis = position == null && !isBuilding
-                ? 0
-                : committedCuts.computeLagMillis(
-                        appliedCut, position == null ? committedCuts.latestCut().number() : position.knownCut());
+        long knownCut = position == null ? committedCuts.latestCut().number() : position.knownCut();
+        // After a restart, the time between two cuts includes the downtime, in which no work has accumulated.
+        long lagMillis =
+                Math.min(committedCuts.computeLagMillis(appliedCut, knownCut), NANOSECONDS.toMillis(runningNanos));
         if (lagMillis < (isContinuation ? CONTINUATION_LAG_MILLIS : START_LAG_MILLIS)
                 || !flatJoins.hasFlatJoin(dataflow)) {
             return merged;
