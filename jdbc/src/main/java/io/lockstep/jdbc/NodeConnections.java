@@ -135,7 +135,17 @@ final class NodeConnections {
                 setter.copyArguments());
         for (NodeConnection other : connections.values()) {
             if (!other.equals(primary)) {
-                setter.applyTo(other.connection);
+                applyToSecondary(setter, other);
+            }
+        }
+    }
+
+    private void applyToSecondary(Invocation setter, NodeConnection secondary) throws SQLException {
+        try {
+            setter.applyTo(secondary.connection);
+        } catch (SQLException failure) {
+            if (!secondary.connection.isClosed() || !recoverFrom(secondary)) {
+                throw failure;
             }
         }
     }

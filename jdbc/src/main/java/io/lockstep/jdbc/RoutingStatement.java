@@ -17,13 +17,20 @@ import org.jspecify.annotations.Nullable;
  * an execution on another node, or one that carries the token, uses a temporary copy.
  */
 final class RoutingStatement extends AbstractInvocationHandler {
+    private static final String STATEMENT_START = "(^|;|\\*/|--.*\\R)\\s*";
+
     /** A false positive only disables routing for the connection. */
     private static final Pattern CHANGES_SESSION = Pattern.compile(
-            "(^|;|\\*/|--.*\\R)\\s*(set\\s+(?!\\s|local\\b|transaction\\b)|reset\\b|discard\\b|prepare\\b|declare\\b)|set_config|advisory_lock",
+            STATEMENT_START + "(set\\s+(?!\\s|local\\b|transaction\\b)|reset\\b|discard\\b|prepare\\b|declare\\b)"
+                    + "|set_config|advisory_lock|local\\s+\"?lockstep\"?\\.\"?(token|session)",
             Pattern.CASE_INSENSITIVE);
 
     private static final Pattern SETS_TOKEN =
             Pattern.compile("lockstep\"?\\.\"?(token|session)|set_config\\s*\\(\\s*\\?", Pattern.CASE_INSENSITIVE);
+
+    /** A false positive only disables routing for the statement. */
+    private static final Pattern CONTROLS_TRANSACTION =
+            Pattern.compile(STATEMENT_START + "(begin|start|commit|end|rollback|abort)\\b", Pattern.CASE_INSENSITIVE);
 
     private static final Set<String> RESULT_METHODS = Set.of(
             "getResultSet",
@@ -47,7 +54,6 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private volatile Statement current;
 
     private boolean pinsPrimary;
-    private boolean isUnwrapped;
 
     RoutingStatement(Connection owner, NodeConnections connections, Topology topology, Invocation creation)
             throws SQLException {
@@ -88,7 +94,6 @@ final class RoutingStatement extends AbstractInvocationHandler {
             detectSessionState(String.valueOf(arguments[0]));
         }
         if (name.equals("unwrap")) {
-            isUnwrapped = true;
             baseNode.markExposed();
         }
         Object result = call.applyTo(base);
@@ -98,7 +103,7 @@ final class RoutingStatement extends AbstractInvocationHandler {
 
     private void recordCall(Invocation call) throws SQLException {
         recording.record(call);
-        setPinned(isUnwrapped || !recording.isRepeatable() || recording.isUpdatable());
+        setPinned(!recording.isRepeatable() || recording.isUpdatable());
     }
 
     private void setPinned(boolean isPinned) {
@@ -142,7 +147,10 @@ final class RoutingStatement extends AbstractInvocationHandler {
                 Object result = route != null && route.readsView()
                         ? executeViewRead(node, call, sql)
                         : executeAndCollectToken(node, call, sql, route != null);
-                if (isRoutable && route == null && !connections.hasSessionState()) {
+                if (isRoutable
+                        && route == null
+                        && !connections.hasSessionState()
+                        && !CONTROLS_TRANSACTION.matcher(sql).find()) {
                     refreshRoute(sql, node);
                 }
                 return result;

@@ -33,6 +33,8 @@ final class StatementRecording {
 
     private boolean hasUnrecordedBatch;
     private boolean closesOnCompletion;
+    /** Calls on pgjdbc's own statement are not recorded. */
+    private boolean isUnwrapped;
 
     StatementRecording(Invocation creation) {
         this.creation = creation;
@@ -49,6 +51,8 @@ final class StatementRecording {
             unstableParameters.clear();
         } else if (call.getName().equals("closeOnCompletion")) {
             closesOnCompletion = true;
+        } else if (call.getName().equals("unwrap")) {
+            isUnwrapped = true;
         } else if (call.getName().equals("addBatch")) {
             recordBatchRow(call);
         } else if (call.getName().endsWith("Batch")) {
@@ -81,6 +85,7 @@ final class StatementRecording {
         return !hasUnrecordedBatch
                 && unstableParameters.isEmpty()
                 && !closesOnCompletion
+                && !isUnwrapped
                 && !creation.getName().equals("prepareCall");
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -150,6 +151,67 @@ class RoutingDriverIT {
     }
 
     @Test
+    void blockedUnwrappedConnectionDoesNotBlockTheOthers() throws Exception {
+        try (Connection holder = connect("");
+                Connection waiter = connect("&options=-c%20lock_timeout=20s")) {
+            holder.createStatement().execute("SELECT pg_advisory_lock(904)");
+            Statement unwrapped = waiter.unwrap(Connection.class).createStatement();
+            var lockWait = new FutureTask<>(() -> unwrapped.execute("SELECT pg_advisory_lock(904)"));
+            Thread.ofPlatform().start(lockWait);
+            for (int count = 0; count < 50; count++) {
+                addPayment(holder, 904);
+            }
+            holder.createStatement().execute("SELECT pg_advisory_unlock(904)");
+            assertThat(lockWait.get()).isTrue();
+        }
+    }
+
+    @Test
+    void commitsATransactionThatAPreparedStatementBegins() throws SQLException {
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement();
+                PreparedStatement insert = connection.prepareStatement("BEGIN; " + WRITE)) {
+            addPayment(connection, 905);
+            for (int count = 0; count < 30; count++) {
+                insert.setLong(1, PAYMENT_IDS.incrementAndGet());
+                insert.setLong(2, 905);
+                insert.execute();
+                statement.execute("COMMIT");
+                assertThat(queryLong(connection, "SELECT count(*) FROM payments WHERE account = ?", 905L))
+                        .isEqualTo(count + 2);
+            }
+        }
+    }
+
+    @Test
+    void storesAParameterThatWasSetOnTheUnwrappedStatement() throws SQLException {
+        try (Connection connection = connect("");
+                PreparedStatement insert = connection.prepareStatement(WRITE)) {
+            insert.setNull(2, Types.BIGINT);
+            for (int count = 0; count < 30; count++) {
+                insert.setLong(1, PAYMENT_IDS.incrementAndGet());
+                insert.unwrap(PreparedStatement.class).setLong(2, 906);
+                insert.executeUpdate();
+            }
+            assertThat(queryLong(connection, READ, 906L)).isEqualTo(30);
+        }
+    }
+
+    @Test
+    void forgedTokenOfSetLocalDoesNotReachOtherConnections() throws SQLException {
+        // Another host list has another shared token, which keeps a failure from affecting the other tests.
+        String url = cluster.getJdbcUrl(2, 1, 0).replace("jdbc:postgresql:", "jdbc:lockstep:");
+        try (Connection first = DriverManager.getConnection(url);
+                Connection second = DriverManager.getConnection(url)) {
+            String token = forgeToken(first);
+            first.setAutoCommit(false);
+            first.createStatement().execute("SET LOCAL lockstep.token = '" + token + "'");
+            addPayment(second, 907);
+            assertThat(queryLong(second, READ, 907L)).isOne();
+        }
+    }
+
+    @Test
     void pendingTokenDoesNotChangeWhatAStatementDoes() throws SQLException {
         try (Connection writer = connect("");
                 Connection connection = connect("");
@@ -188,10 +250,7 @@ class RoutingDriverIT {
     void forgedTokenOfOneConnectionDoesNotReachTheOthers() throws SQLException {
         try (Connection first = connect("");
                 Connection second = connect("")) {
-            var forged = new Token();
-            forged.addCut(1L << 40);
-            forged.addPosition(0, 1L << 40);
-            String cookie = forged.encode(queryLong(first, "SELECT cluster_id FROM lockstep.catalog LIMIT ?", 1));
+            String cookie = forgeToken(first);
 
             queryLong(first, "SELECT length(set_config('lockstep.session', ?, false))", cookie);
             addPayment(second, 900);
@@ -322,6 +381,20 @@ class RoutingDriverIT {
     }
 
     @Test
+    void settersSurviveTheLossOfASecondaryNode() throws Exception {
+        try (Connection connection = connect("")) {
+            for (int count = 0; count < 50; count++) {
+                addPayment(connection, 908);
+            }
+            cluster.killNode((findPrimaryNodeId(connection) + 1) % 3);
+            connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+            assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
+        } finally {
+            cluster.startStoppedNodes();
+        }
+    }
+
+    @Test
     void readsSurviveTheLossOfThePrimaryNode() throws Exception {
         try (Connection connection = connect("");
                 PreparedStatement read = connection.prepareStatement(READ)) {
@@ -362,6 +435,13 @@ class RoutingDriverIT {
         } finally {
             cluster.startStoppedNodes();
         }
+    }
+
+    private static String forgeToken(Connection connection) throws SQLException {
+        var forged = new Token();
+        forged.addCut(1L << 40);
+        forged.addPosition(0, 1L << 40);
+        return forged.encode(queryLong(connection, "SELECT cluster_id FROM lockstep.catalog LIMIT ?", 1));
     }
 
     private static int findPrimaryNodeId(Connection connection) throws SQLException {
