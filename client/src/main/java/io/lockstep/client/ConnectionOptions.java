@@ -21,6 +21,7 @@ public record ConnectionOptions(Map<String, String> values) {
     private static final String NO_VALUE = "";
     private static final String NUMBER = "\\d{1,9}";
     private static final String SYSTEM_ROOTS = "system";
+    private static final String ROOTS_UNDER_HOME = "/.postgresql/root.crt";
 
     /** A libpq keyword with its environment variable, the pattern of its supported values, and its name in pgjdbc. */
     private record Keyword(
@@ -76,14 +77,19 @@ public record ConnectionOptions(Map<String, String> values) {
         for (Keyword keyword : KEYWORDS.values()) {
             String inherited = keyword.variable == null ? "" : environment.getOrDefault(keyword.variable, "");
             String value = urlParameters.getOrDefault(keyword.name, inherited);
+            boolean isInUrl = urlParameters.containsKey(keyword.name);
+            checkArgument(
+                    value.matches(keyword.valuePattern) || (value.isEmpty() && !isInUrl),
+                    "%s=%s is invalid or not supported",
+                    isInUrl ? keyword.name : keyword.variable,
+                    value);
             if (!value.isEmpty()) {
-                checkArgument(
-                        value.matches(keyword.valuePattern),
-                        "%s=%s is invalid or not supported",
-                        urlParameters.containsKey(keyword.name) ? keyword.name : keyword.variable,
-                        value);
                 values.put(keyword.name, value);
             }
+        }
+        // libpq prefers HOME to the user database, from which Java takes user.home.
+        if (!environment.getOrDefault("HOME", "").isEmpty()) {
+            values.putIfAbsent("sslrootcert", environment.get("HOME") + ROOTS_UNDER_HOME);
         }
         if (SYSTEM_ROOTS.equals(values.get("sslrootcert"))) {
             checkArgument(
@@ -102,7 +108,7 @@ public record ConnectionOptions(Map<String, String> values) {
 
     /** Returns the file of trusted certificates, or null for those of the system. */
     public @Nullable Path findRootCertificates() {
-        String name = values.getOrDefault("sslrootcert", System.getProperty("user.home") + "/.postgresql/root.crt");
+        String name = values.getOrDefault("sslrootcert", System.getProperty("user.home") + ROOTS_UNDER_HOME);
         return name.equals(SYSTEM_ROOTS) ? null : Path.of(name);
     }
 

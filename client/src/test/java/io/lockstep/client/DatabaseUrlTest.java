@@ -3,9 +3,13 @@ package io.lockstep.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +47,8 @@ class DatabaseUrlTest {
             strings = {
                 "ssl_mode=require",
                 "sslmode=verify_full",
+                "sslmode=",
+                "channel_binding=",
                 "gssencmode=require",
                 "sslcrl=list.pem",
                 "require_auth=gss"
@@ -60,6 +66,14 @@ class DatabaseUrlTest {
         assertThat(url.hosts()).map(Object::toString).containsExactly("a:7", "b:2");
         assertThat(url.options().toJdbcProperties())
                 .isEqualTo(Map.of("sslmode", "verify-full", "sslrootcert", "roots.pem", "channelBinding", "require"));
+    }
+
+    @Test
+    void requireVerifiesWithTheRootCertificatesUnderHome(@TempDir Path home) throws IOException {
+        Files.createFile(Files.createDirectory(home.resolve(".postgresql")).resolve("root.crt"));
+        DatabaseUrl url =
+                DatabaseUrl.parse("postgresql://127.0.0.1/shop?sslmode=require", Map.of("HOME", home.toString()));
+        assertThat(url.options().getSslMode()).isEqualTo("verify-ca");
     }
 
     @Test
