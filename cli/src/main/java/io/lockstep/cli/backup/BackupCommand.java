@@ -2,6 +2,7 @@ package io.lockstep.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Stopwatch;
 import io.lockstep.cli.backup.Manifest.DataFile;
 import io.lockstep.cli.backup.Manifest.StoredFile;
 import io.lockstep.cli.transfer.Database;
@@ -22,6 +23,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +46,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the required fields.
 public final class BackupCommand implements Callable<Integer> {
     private static final int DATA_FILE_BYTES = 16 << 20;
-    private static final int MAX_SNAPSHOT_ATTEMPTS = 100;
+    private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(50);
 
     @Mixin
     UrlOption source;
@@ -53,7 +55,7 @@ public final class BackupCommand implements Callable<Integer> {
     Path directory;
 
     @Override
-    public Integer call() throws IOException, SQLException {
+    public Integer call() throws IOException, SQLException, InterruptedException {
         try (Database database = Database.connect(source.parseUrl(), 0)) {
             Catalog catalog = beginSnapshot(database);
             checkArgument(!catalog.users().isEmpty(), "a backup needs the admin privilege");
@@ -81,18 +83,20 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** Starts a transaction at a cut that covers every acknowledged change, and returns the catalog of that cut. */
-    private static Catalog beginSnapshot(Database database) throws SQLException {
-        for (int attempt = 1; ; attempt++) {
+    private static Catalog beginSnapshot(Database database) throws SQLException, InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (true) {
             database.execute("BEGIN READ ONLY");
             try {
                 return database.fetchCatalog();
             } catch (SQLException e) {
-                if (attempt == MAX_SNAPSHOT_ATTEMPTS || !SqlState.SERIALIZATION_FAILURE.equals(e.getSQLState())) {
+                if (stopwatch.elapsed().compareTo(Database.WAIT_TIMEOUT) > 0
+                        || !SqlState.SERIALIZATION_FAILURE.equals(e.getSQLState())) {
                     throw e;
                 }
-                // The cut has uncommitted DDL. Outside a transaction, the same read waits until that has ended.
+                // The cut has uncommitted DDL.
                 database.execute("ROLLBACK");
-                var _ = database.fetchCatalog();
+                Thread.sleep(SNAPSHOT_RETRY_DELAY);
             }
         }
     }

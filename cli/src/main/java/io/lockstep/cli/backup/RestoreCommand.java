@@ -131,7 +131,7 @@ public final class RestoreCommand implements Callable<Integer> {
             for (Sequence sequence : catalog.sequences()) {
                 Long value = manifest.sequenceValues().get(sequence.name());
                 if (value != null) {
-                    setValue.setString(1, Database.quoteIdentifier(sequence.name()));
+                    setValue.setString(1, Database.qualifyName(sequence.name()));
                     // The value of an exhausted sequence is its bound, which setval may refuse.
                     setValue.setLong(2, sequence.roundToGeneratedValue(value));
                     setValue.execute();

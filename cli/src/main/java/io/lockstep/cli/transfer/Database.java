@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
@@ -17,6 +18,8 @@ import org.postgresql.copy.CopyManager;
 
 /** A connection for commands that move table data. Values are exchanged as text in UTC. */
 public final class Database implements AutoCloseable {
+    public static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+
     private final Connection connection;
 
     private Database(Connection connection) {
@@ -28,7 +31,7 @@ public final class Database implements AutoCloseable {
         Database database = new Database(url.connect(hostIndex));
         database.execute("SET TimeZone = 'UTC'");
         database.execute("SET lockstep.atomicity = 'per_key'");
-        database.execute("SET lockstep.wait_timeout = '120s'");
+        database.execute("SET lockstep.wait_timeout = '" + WAIT_TIMEOUT.toSeconds() + "s'");
         return database;
     }
 
@@ -67,9 +70,14 @@ public final class Database implements AutoCloseable {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 
-    /** Returns {@code "table" ("column", ...)}. */
+    /** Without the schema, a name such as {@code pg_type} would denote a system table. */
+    public static String qualifyName(String relationName) {
+        return "public." + quoteIdentifier(relationName);
+    }
+
+    /** Returns {@code public."table" ("column", ...)}. */
     public static String formatTarget(Table table, List<Integer> columns) {
-        return quoteIdentifier(table.name()) + " " + formatColumns(table, columns);
+        return qualifyName(table.name()) + " " + formatColumns(table, columns);
     }
 
     public static String formatColumns(Table table, List<Integer> columns) {

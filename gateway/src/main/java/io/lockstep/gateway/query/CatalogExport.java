@@ -31,8 +31,9 @@ final class CatalogExport {
         TableLocks tableLocks = session.transaction().tableLocks();
         return isolation.acquireSnapshot(true).thenCompose(snapshot -> {
             isolation.releaseSnapshot(snapshot);
-            // A backup must not lack a table that a rollback then restores.
-            TableLock conflict = tableLocks.findConflict(snapshot.catalog(), lock -> lock.undo() != null);
+            // A backup, which holds its cut, must contain no change that a rollback or a failed validation reverts.
+            boolean holdsCut = isolation.getHeldSnapshot() != null;
+            TableLock conflict = tableLocks.findConflict(snapshot.catalog(), lock -> holdsCut || lock.undo() != null);
             return conflict == null
                     ? CompletableFuture.completedFuture(snapshot.catalog())
                     : tableLocks.awaitRelease(conflict).thenCompose(_ -> fetchCommittedCatalog(session));

@@ -31,6 +31,7 @@ class BackupIT {
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
             createSchema(source);
             assertSequenceIsExhausted(source);
+            assertUncommittedDdlIsNotExported(source);
             AtomicBoolean stopped = new AtomicBoolean();
             Future<Integer> writer = executor.submit(() -> writeChain(source, stopped));
             Commands.Result backup = run("backup", source);
@@ -51,6 +52,8 @@ class BackupIT {
                     .isEqualTo("tab\tand\\slash|5");
             assertThat(LatestRows.queryRow(target, "INSERT INTO memos (body) VALUES ('new') RETURNING id > 1"))
                     .isEqualTo("t");
+            assertThat(LatestRows.queryRow(target, "SELECT sum(oid) FROM public.pg_type"))
+                    .isEqualTo("7");
             assertSequenceIsExhausted(target);
             assertThat(LatestRows.queryRow(target, "SELECT nextval('rewound')")).isEqualTo("11");
             assertThatThrownBy(() -> target.execute("INSERT INTO links VALUES (-1, -2)"))
@@ -78,6 +81,10 @@ class BackupIT {
                 "CREATE SEQUENCE exhausted INCREMENT 10 MAXVALUE 15",
                 "CREATE SEQUENCE rewound START 100 MINVALUE 1",
                 "SELECT setval('exhausted', 11), setval('rewound', 10)",
+                "CREATE TABLE pg_type (oid int PRIMARY KEY)",
+                "INSERT INTO public.pg_type VALUES (7)",
+                "CREATE SEQUENCE pg_class",
+                "SELECT nextval('public.pg_class')",
                 "CREATE USER reader PASSWORD 'example-password'");
     }
 
@@ -90,6 +97,18 @@ class BackupIT {
                 statement.execute("INSERT INTO links VALUES (%d, nullif(%d, 0))".formatted(rowCount + 1, rowCount));
             }
             return rowCount;
+        }
+    }
+
+    private static void assertUncommittedDdlIsNotExported(TestCluster cluster) throws SQLException {
+        try (Connection connection = cluster.connect(1);
+                Statement migration = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            migration.execute("CREATE TABLE uncommitted (id int PRIMARY KEY)");
+            migration.execute("INSERT INTO uncommitted VALUES (1)");
+            assertThatThrownBy(() -> cluster.execute("BEGIN READ ONLY", "SELECT definition FROM lockstep.catalog"))
+                    .hasFieldOrPropertyWithValue("SQLState", "40001");
+            connection.rollback();
         }
     }
 
