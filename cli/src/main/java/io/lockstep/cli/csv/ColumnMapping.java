@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
+import io.lockstep.sql.expression.Expressions;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +79,15 @@ record ColumnMapping(Table table, List<Integer> columnByField) {
                 .filter(field -> columnByField.get(field) == IGNORED)
                 .mapToObj(field -> header.fields()[field])
                 .toList();
+    }
+
+    /** Returns whether a row gets the same primary key in every import. */
+    boolean determinesPrimaryKey() {
+        return table.primaryKey().stream()
+                .filter(column -> !columnByField.contains(column))
+                .map(table.columns()::get)
+                .allMatch(
+                        absent -> absent.defaultValue() != null && Expressions.isDeterministic(absent.defaultValue()));
     }
 
     List<TableColumn> listAbsentColumns() {

@@ -2,6 +2,7 @@ package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
@@ -109,7 +110,12 @@ record CsvFile(Path path, Charset charset, CSVFormat format, Row header) {
     /** Streams the non-blank rows below the header. Close the stream. */
     Stream<Row> readDataRows() throws IOException {
         return readAllRows(path, charset, format)
-                .filter(row -> row.lineNumber() > header.lineNumber() && !row.isBlank());
+                .filter(row -> row.lineNumber() > header.lineNumber() && (!row.isBlank() || hasNullMarker(row)));
+    }
+
+    private boolean hasNullMarker(Row row) {
+        return !Strings.isNullOrEmpty(format.getNullString())
+                && Arrays.asList(row.fields()).contains(null);
     }
 
     /** Returns the non-blank rows above the header. */

@@ -97,6 +97,10 @@ public final class ImportCommand implements Callable<Integer> {
             CsvFile file =
                     nullMarker == null ? inspectFile(table) : inspectFile(table).withNullMarker(nullMarker);
             ColumnMapping mapping = ColumnMapping.match(table, file.header(), ignoresExtraColumns);
+            checkArgument(
+                    !skipsExistingRows || mapping.determinesPrimaryKey(),
+                    "--skip-existing needs the primary key %s in the file, because a generated key identifies no existing row",
+                    Database.formatColumns(table, table.primaryKey()));
             mapping.listIgnoredNames(file.header())
                     .forEach(name ->
                             System.err.println("Skipping column \"" + name + "\", which the table does not have."));

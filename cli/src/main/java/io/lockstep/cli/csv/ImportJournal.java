@@ -2,12 +2,16 @@ package io.lockstep.cli.csv;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.lockstep.runtime.system.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 
 /**
  * Records which chunks of an import have started and finished, so that another run can resume. The first two
@@ -29,7 +33,7 @@ final class ImportJournal {
     ImportJournal(Path path, String identity, String options) throws IOException {
         this.path = path;
         if (Files.exists(path)) {
-            earlierLines.addAll(Files.readAllLines(path));
+            earlierLines.addAll(recoverLines());
             checkArgument(
                     earlierLines.contains(FORMAT + identity),
                     "%s records an unfinished import of other content or into another table; delete it to start again, with --skip-existing to keep the imported rows",
@@ -43,6 +47,7 @@ final class ImportJournal {
             }
         } else {
             appendLine(FORMAT + identity + "\n" + OPTIONS_PREFIX + options);
+            DurableFiles.syncParent(path);
         }
     }
 
@@ -68,6 +73,19 @@ final class ImportJournal {
 
     void delete() throws IOException {
         Files.delete(path);
+    }
+
+    /** Truncates a partly written last line, whose number may be a prefix of the intended one. */
+    private List<String> recoverLines() throws IOException {
+        String text = Files.readString(path);
+        String completeText = text.substring(0, text.lastIndexOf('\n') + 1);
+        // A file that is not a journal must stay unchanged.
+        if (text.startsWith(FORMAT)) {
+            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+                channel.truncate(Utf8.encodedLength(completeText));
+            }
+        }
+        return completeText.lines().toList();
     }
 
     private synchronized void appendLine(String line) throws IOException {

@@ -19,11 +19,16 @@ record RegionalFormat(
         @Nullable DecimalMark decimalMark,
         @Nullable DateOrder dateOrder,
         boolean isSemicolonDelimited,
-        boolean isDecimalMarkDeclared) {
+        boolean isDecimalMarkDeclared,
+        boolean isDateOrderDeclared) {
     private static final int MONTH_COUNT = 12;
-    private static final Pattern YEAR_LAST_DATE = Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4})\\b(.*)");
+    /** An optional weekday, then two numbers with the separator between them. */
+    private static final String DAY_AND_MONTH =
+            "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\\s]*)?(\\d{1,2})([./,\\s-]+)(\\d{1,2})[./,\\s-]+";
+
+    private static final Pattern YEAR_LAST_DATE = Pattern.compile(DAY_AND_MONTH + "(\\d{4})(?!\\d)(.*)");
     private static final Pattern YEAR_FIRST_DATE = Pattern.compile("(\\d{4})[./](\\d{1,2})[./](\\d{1,2})\\b(.*)");
-    private static final Pattern TWO_DIGIT_YEAR_DATE = Pattern.compile("\\d{1,2}[./-]\\d{1,2}[./-]\\d{1,2}\\b.*");
+    private static final Pattern TWO_DIGIT_YEAR_DATE = Pattern.compile(DAY_AND_MONTH + "\\d{1,2}(?!\\d).*");
     private static final Pattern SERIAL_DATE = Pattern.compile("\\d{1,6}([.,]\\d+)?");
 
     enum DateOrder {
@@ -58,7 +63,7 @@ record RegionalFormat(
 
     RegionalFormat(
             @Nullable DecimalMark declaredMark, @Nullable DateOrder declaredOrder, boolean isSemicolonDelimited) {
-        this(declaredMark, declaredOrder, isSemicolonDelimited, declaredMark != null);
+        this(declaredMark, declaredOrder, isSemicolonDelimited, declaredMark != null, declaredOrder != null);
     }
 
     /** Returns this format with the convention that {@code text} proves, if that was unknown. */
@@ -70,15 +75,18 @@ record RegionalFormat(
                     DecimalMark.POINT.accepts(text) ? DecimalMark.POINT : DecimalMark.COMMA,
                     dateOrder,
                     isSemicolonDelimited,
-                    false);
+                    false,
+                    isDateOrderDeclared);
         }
         Matcher date = YEAR_LAST_DATE.matcher(text);
         if (dateOrder == null && hasDate(type) && date.matches()) {
             if (Integer.parseInt(date.group(3)) > MONTH_COUNT) {
-                return new RegionalFormat(decimalMark, DateOrder.MDY, isSemicolonDelimited, isDecimalMarkDeclared);
+                return new RegionalFormat(
+                        decimalMark, DateOrder.MDY, isSemicolonDelimited, isDecimalMarkDeclared, false);
             }
-            if (Integer.parseInt(date.group(1)) > MONTH_COUNT || date.group(2).equals(".")) {
-                return new RegionalFormat(decimalMark, DateOrder.DMY, isSemicolonDelimited, isDecimalMarkDeclared);
+            if (Integer.parseInt(date.group(1)) > MONTH_COUNT || isDotted(date)) {
+                return new RegionalFormat(
+                        decimalMark, DateOrder.DMY, isSemicolonDelimited, isDecimalMarkDeclared, false);
             }
         }
         return this;
@@ -141,10 +149,23 @@ record RegionalFormat(
                 text);
         Matcher date = YEAR_LAST_DATE.matcher(text);
         if (date.matches()) {
-            checkArgument(dateOrder != null, "\"%s\" is ambiguous; pass --date-order dmy or --date-order mdy", text);
+            checkArgument(
+                    isDateOrderDeclared || !isAmbiguousDate(date),
+                    "\"%s\" is ambiguous; pass --date-order dmy or --date-order mdy",
+                    text);
             return date.replaceFirst(dateOrder == DateOrder.DMY ? "$4-$3-$1$5" : "$4-$1-$3$5");
         }
         return date.usePattern(YEAR_FIRST_DATE).matches() ? date.replaceFirst("$1-$2-$3$4") : text;
+    }
+
+    /** Dots suggest that the day comes first, which contradicts an inferred order of month first. */
+    private boolean isAmbiguousDate(Matcher date) {
+        return dateOrder == null
+                || (dateOrder == DateOrder.MDY && isDotted(date) && Integer.parseInt(date.group(3)) <= MONTH_COUNT);
+    }
+
+    private static boolean isDotted(Matcher date) {
+        return date.group(2).contains(".");
     }
 
     private static boolean isNumber(SqlType type) {

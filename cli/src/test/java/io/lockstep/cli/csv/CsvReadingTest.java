@@ -92,6 +92,33 @@ class CsvReadingTest {
         assertThat(readRows(HEADER + "\"25,000\",a,12.50," + marker)).containsExactly("[25000, a, 12.50, null]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"01/02/2024T10:00", "01 02 2024", "Thu 01/02/2024", "Thursday, 1 / 2 / 2024", "1. 2. 2024"})
+    void appliesTheDateOrderToEveryNumericDate(String date) throws IOException {
+        assertThat(readRows(HEADER + "1,a,,31/01/2024\n2,b,,\"" + date + "\""))
+                .containsExactly("[1, a, null, 8796]", "[2, b, null, 8797]");
+    }
+
+    @Test
+    void readsADateWithAMonthNameWithoutADateOrder() throws IOException {
+        assertThat(readRows(HEADER + "1,a,,Feb 1 2024\n2,b,,Thu 01 Feb 2024 10:05:03"))
+                .containsExactly("[1, a, null, 8797]", "[2, b, null, 8797]");
+    }
+
+    @Test
+    void refusesADottedDateBesideMonthFirstDates() {
+        assertThatThrownBy(() -> readRows(HEADER + "1,a,,1/31/2024\n2,b,,01.02.2024"))
+                .hasMessageContainingAll("line 3", "--date-order");
+    }
+
+    @Test
+    void rowOfNullMarkersIsNotAnEmptyRow() {
+        assertThatThrownBy(() ->
+                        readRows(writeFile(HEADER + ",,,\nNULL,NULL,NULL,NULL").withNullMarker("NULL")))
+                .hasMessageContaining("line 3, column \"id\"")
+                .hasMessageNotContaining("line 2");
+    }
+
     @Test
     void reportsPhysicalLineAndColumn() {
         assertThatThrownBy(() -> readRows(HEADER + "1,\"two\nlines\",,\n2,b,n/a,\n1,c,,\n3,d\n4,e,,,extra"))

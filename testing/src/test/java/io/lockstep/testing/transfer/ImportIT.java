@@ -112,6 +112,45 @@ class ImportIT {
     }
 
     @Test
+    void skipExistingRefusesAFileWhoseKeysAreGenerated() throws IOException, SQLException {
+        cluster.execute(
+                "CREATE TABLE labels (id serial PRIMARY KEY, label text)",
+                "INSERT INTO labels VALUES (1, 'existing')",
+                "CREATE TABLE tenant_labels (tenant bigint DEFAULT 1, label text, PRIMARY KEY (tenant, label))",
+                "INSERT INTO tenant_labels VALUES (1, 'a')");
+        String file = Files.writeString(directory.resolve("labels.csv"), "label\na\nb\n")
+                .toString();
+
+        assertThat(Commands.runLockstep("import", "--skip-existing", "--url", cluster.getUrl(0), "labels", file)
+                        .output())
+                .contains("--skip-existing needs the primary key");
+        assertThat(Commands.runLockstep("import", "--skip-existing", "--url", cluster.getUrl(0), "tenant_labels", file)
+                        .requireSuccess())
+                .contains("Imported 1 rows", "1 rows existed");
+    }
+
+    @Test
+    void refusesToResumeAfterTheImportedRowsWereDeleted() throws IOException, SQLException {
+        cluster.execute("CREATE TABLE reviews (id bigint PRIMARY KEY, product bigint REFERENCES products, body text)");
+        // The first row fills a chunk.
+        Path file = Files.writeString(
+                directory.resolve("reviews.csv"), "id,product,body\n1,1," + "x".repeat(2 << 20) + "\n2,4,y\n");
+        assertThat(runImport("reviews", file).output()).contains("violates foreign key constraint");
+        cluster.execute("DELETE FROM reviews WHERE id = 1", "INSERT INTO products VALUES (4, 1)");
+
+        assertThat(runImport("reviews", file).output()).contains("the row of line 2 is no longer in the table");
+    }
+
+    @Test
+    void loadsATableThatHasTheNameOfASystemTable() throws IOException, SQLException {
+        cluster.execute("CREATE TABLE pg_class (id int PRIMARY KEY)");
+        runImport("pg_class", Files.writeString(directory.resolve("ids.csv"), "id\n7\n"))
+                .requireSuccess();
+        assertThat(LatestRows.queryRow(cluster, "SELECT id FROM public.pg_class"))
+                .isEqualTo("7");
+    }
+
+    @Test
     void skipExistingKeepsExistingRows() throws IOException, SQLException {
         Path file = Files.writeString(directory.resolve("products.csv"), "id,price\n1,9\n20,9\n");
 
