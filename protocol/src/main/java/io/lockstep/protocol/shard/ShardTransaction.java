@@ -139,7 +139,8 @@ public final class ShardTransaction {
         request = Cancellable.NONE;
         blockers = List.of();
         statementCount += result.statements().size();
-        lockAcquired |= result.error() == null || !result.statements().isEmpty();
+        // An error with a log index, such as a duplicate key, was derived from the locked rows.
+        lockAcquired |= result.error() == null || (result.index() > 0 && !result.isStalePlan());
         if (mode == Mode.COMMIT && result.error() == null) {
             finish();
         } else if (finished) {

@@ -269,6 +269,19 @@ class LockSimulationTest {
     }
 
     @Test
+    void serializableTransactionKeepsTheLockOfAFailedFirstStatement() {
+        execute(first, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SAVEPOINT s");
+        assertThat(awaitResponse(sendRequest(first, "INSERT INTO products VALUES (1, 0)"))
+                        .sqlState())
+                .isEqualTo("23505");
+
+        execute(first, "ROLLBACK TO s");
+
+        assertIsLocked("products", 1);
+        execute(first, createIncrement("products", 1), "COMMIT");
+    }
+
+    @Test
     void bulkWritesThatNeedEachOthersLockedKeysHaveOneVictim() {
         List<SqlClient> clients = List.of(first, second);
         clients.forEach(client -> execute(client, PER_KEY, "BEGIN"));
@@ -389,6 +402,12 @@ class LockSimulationTest {
                         .sqlState())
                 .isEqualTo("08007");
         assertThat(execute(second, createIncrement("products", 1))).containsExactly("1");
+    }
+
+    private void assertIsLocked(String table, int key) {
+        assertThat(awaitResponse(sendRequest(third, "SET lock_timeout = 100", createIncrement(table, key)))
+                        .sqlState())
+                .isEqualTo("55P03");
     }
 
     /** A leader move would end a deadlock of requests that have not run a statement yet. */
