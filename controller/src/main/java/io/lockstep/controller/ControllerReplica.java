@@ -194,14 +194,20 @@ final class ControllerReplica implements StateMachine {
 
     @Override
     public SnapshotReader openSnapshot() {
-        return SnapshotTransfer.openReader(
+        return SnapshotTransfer.openReader(rpc.endpoint().loop(),
                 appliedPosition, state == null ? null : state.createSnapshot(appliedPosition));
     }
 
     @Override
     public SnapshotWriter installSnapshot(LogPosition position) {
         restore(LogPosition.ZERO, null);
-        return SnapshotTransfer.openWriter((snapshot, onDurable) -> {
+        ReplicatedGroup receivingGroup = requireNonNull(group);
+        return SnapshotTransfer.openWriter(rpc.endpoint().loop(), (snapshot, onDurable) -> {
+            // The replica may have stopped, and started again with an empty log, while the snapshot was decoded.
+            if (!receivingGroup.equals(group)) {
+                onDurable.run();
+                return;
+            }
             restore(position, snapshot);
             if (snapshot == null) {
                 onDurable.run();

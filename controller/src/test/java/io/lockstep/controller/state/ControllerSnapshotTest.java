@@ -34,16 +34,24 @@ class ControllerSnapshotTest {
     private final ControllerSnapshot snapshot = createState().createSnapshot(POSITION);
 
     @Test
-    void transferInSeveralChunksKeepsEveryCut() {
+    void transferRunsItsCodecOffTheEventLoopAndKeepsEveryCut() {
         List<ControllerSnapshot> installed = new ArrayList<>();
-        SnapshotReader reader = SnapshotTransfer.openReader(POSITION, snapshot);
-        SnapshotWriter writer = SnapshotTransfer.openWriter((copy, _) -> installed.add(requireNonNull(copy)));
-        int chunkCount = 0;
-        for (; installed.isEmpty(); chunkCount++) {
-            reader.readChunk(
-                    (chunk, last) -> writer.writeChunk(chunk, last ? () -> writer.finish(() -> {}) : () -> {}));
+        List<Boolean> lastFlags = new ArrayList<>();
+        SnapshotReader reader = SnapshotTransfer.openReader(runtime.loop(0), POSITION, snapshot);
+        SnapshotWriter writer = SnapshotTransfer.openWriter(runtime.loop(0), (copy, _) -> installed.add(requireNonNull(copy)));
+        SnapshotReader.ChunkCallback copyChunk = (chunk, last) -> writer.writeChunk(chunk, () -> lastFlags.add(last));
+
+        reader.readChunk(copyChunk);
+        assertThat(lastFlags).isEmpty();
+        simulation.runUntil(() -> !lastFlags.isEmpty(), Duration.ofSeconds(10));
+        while (!lastFlags.getLast()) {
+            reader.readChunk(copyChunk);
         }
-        assertThat(chunkCount).isGreaterThan(1);
+        writer.finish(() -> {});
+        assertThat(installed).isEmpty();
+        simulation.runUntil(() -> !installed.isEmpty(), Duration.ofSeconds(10));
+
+        assertThat(lastFlags).hasSizeGreaterThan(1);
         assertRestoresState(installed.getFirst());
     }
 
