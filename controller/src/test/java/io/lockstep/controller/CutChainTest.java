@@ -117,6 +117,25 @@ class CutChainTest {
         assertThat(cluster.awaitError(startFetch(cluster, 5)).sqlState()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
     }
 
+    @Test
+    void isolatedLeaderDoesNotReportSequenceCallCounts() {
+        ControllerCluster cluster = new ControllerCluster(1, 3);
+        cluster.awaitValue(cluster.startChange(
+                new CatalogChange.CreateSequence(new Sequence(0, "s", SqlType.BIGINT, 1, 1, 1, Long.MAX_VALUE, 0, 0))));
+        int leaderId = cluster.getLeaderId();
+        List<Integer> followerIds = List.of((leaderId + 1) % 3, (leaderId + 2) % 3);
+        cluster.simulation.network().partition(List.of(leaderId), followerIds);
+
+        Result<long[]> callCounts = cluster.startCall(
+                leaderId, (client, onValue, onError) -> client.fetchSequenceCallCounts(List.of(Catalog.FIRST_ID), onValue, onError));
+        cluster.awaitValue(cluster.<Long>startCall(
+                followerIds.getFirst(),
+                (client, onValue, onError) -> client.allocateSequenceRange(Catalog.FIRST_ID, 7, onValue::accept, onError)));
+        cluster.simulation.network().heal();
+
+        assertThat(cluster.awaitValue(callCounts)).containsExactly(7);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void cutsAndSequenceRangesStayUniqueUnderFaults(long seed) {

@@ -121,6 +121,11 @@ public final class ControllerLeader {
             case ControllerMessage.FetchCuts(long firstNumber, int maxCount) ->
                 responder.accept(queries.fetchCuts(firstNumber, maxCount));
             case ControllerMessage.ReportLockWait report -> responder.accept(deadlocks.handleReport(report));
+            case ControllerMessage.FetchSequenceCallCounts(List<Integer> sequenceIds) -> {
+                // A deposed leader, whose counters may be outdated, cannot commit this cut.
+                draft.requireCut();
+                draft.runAfterCommit(() -> responder.accept(queries.fetchSequenceCallCounts(sequenceIds)));
+            }
             case ControllerMessage.FetchStatus _ -> responder.accept(queries.fetchStatus());
             default ->
                 LOG.warn("Ignoring unexpected {} from {}", request.getClass().getName(), sender);

@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.sql.catalog.Sequence;
+import io.lockstep.sql.SqlException;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.LedgerRecord;
@@ -36,6 +38,17 @@ final class StatusQueries {
                 : ControllerMessage.Cuts.encode(cuts);
     }
 
+    Message fetchSequenceCallCounts(List<Integer> sequenceIds) {
+        try {
+            return new ControllerMessage.SequenceCallCounts(sequenceIds.stream()
+                    .map(committed.metadata().catalog()::getSequence)
+                    .mapToLong(this::getCallCount)
+                    .toArray());
+        } catch (SqlException e) {
+            return new ControllerMessage.Failed(e.error());
+        }
+    }
+
     ClusterStatus fetchStatus() {
         List<ClusterStatus.Replica> replicas = new ArrayList<>();
         for (ClusterNode node : committed.metadata().nodes().values()) {
@@ -48,6 +61,11 @@ final class StatusQueries {
                 .map(LedgerRecord.Audit::key)
                 .toList();
         return new ClusterStatus(replicas, audits);
+    }
+
+    private long getCallCount(Sequence sequence) {
+        LedgerRecord.Counter counter = committed.ledger().find(LedgerRecord.Counter.class, sequence.id());
+        return counter == null ? 0 : counter.nextValue();
     }
 
     private ClusterStatus.Replica describeReplica(NodeStatus status, ReplicaProgress progress) {

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.query;
 
+import com.google.common.collect.Iterators;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -48,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The relations in the schema {@code lockstep}, which describe the cluster. */
 public final class SystemViews {
+    private static final int SEQUENCES_PER_REQUEST = 1024;
+
 
     private record Definition(List<ResultColumn> columns, Function<Session, CompletableFuture<List<Object[]>>> rows) {}
 
@@ -123,20 +126,25 @@ public final class SystemViews {
                 .thenApply(definition -> List.<Object[]>of(createRow(clusterId, definition)));
     }
 
-    /** Lists the last value that any node has reserved, which an empty reservation reveals. */
+    /** Lists the last value that any node has reserved. */
     private static CompletableFuture<List<Object[]>> listSequences(Session session) {
         List<Object[]> rows = new ArrayList<>();
-        Iterator<Sequence> sequences =
-                session.transaction().getCatalog().sequences().iterator();
-        return Futures.repeatWhile(sequences::hasNext, () -> {
-                    Sequence sequence = sequences.next();
-                    return session.<Long>call((onResult, onError) -> session.lane()
-                                    .controller()
-                                    .allocateSequenceRange(sequence.id(), 0, onResult::accept, onError))
-                            .thenAccept(count -> rows.add(
-                                    createRow(sequence.name(), count == 0 ? null : computeLastValue(sequence, count))));
-                })
+        Iterator<List<Sequence>> batches = Iterators.partition(
+                session.transaction().getCatalog().sequences().iterator(), SEQUENCES_PER_REQUEST);
+        return Futures.repeatWhile(batches::hasNext, () -> addSequenceRows(session, batches.next(), rows))
                 .thenApply(_ -> rows);
+    }
+
+    private static CompletableFuture<Void> addSequenceRows(Session session, List<Sequence> sequences, List<Object[]> rows) {
+        List<Integer> sequenceIds = sequences.stream().map(Sequence::id).toList();
+        return session.<long[]>call((onResult, onError) ->
+                        session.lane().controller().fetchSequenceCallCounts(sequenceIds, onResult, onError))
+                .thenAccept(callCounts -> {
+                    for (int i = 0; i < callCounts.length; i++) {
+                        Sequence sequence = sequences.get(i);
+                        rows.add(createRow(sequence.name(), callCounts[i] == 0 ? null : computeLastValue(sequence, callCounts[i])));
+                    }
+                });
     }
 
     private static long computeLastValue(Sequence sequence, long reservedCount) {

@@ -169,6 +169,12 @@ public final class ControllerClient {
         new Call(new ControllerMessage.FetchCuts(firstNumber, maxCount), TIMEOUT_NANOS, onResponse, onError).send();
     }
 
+    /** Returns where the next range of each sequence starts, after every reservation that completed before this call. */
+    public void fetchSequenceCallCounts(List<Integer> sequenceIds, Consumer<long[]> onCallCounts, Consumer<SqlError> onError) {
+        Consumer<Message> onResponse = response -> onCallCounts.accept(((ControllerMessage.SequenceCallCounts) response).callCounts());
+        new Call(new ControllerMessage.FetchSequenceCallCounts(sequenceIds), TIMEOUT_NANOS, onResponse, onError).send();
+    }
+
     public void fetchStatus(Consumer<ClusterStatus> onStatus, Consumer<SqlError> onError) {
         Consumer<Message> onResponse = response -> onStatus.accept((ClusterStatus) response);
         new Call(new ControllerMessage.FetchStatus(), TIMEOUT_NANOS, onResponse, onError).send();

@@ -21,6 +21,12 @@ public sealed interface ControllerMessage extends Message {
     /** Answered by {@link Completed} with a cut that is fresh as of the first attempt with {@code requestId}. */
     record FetchFreshCut(UUID requestId) implements ControllerMessage {}
 
+    /** Answered by {@link SequenceCallCounts} or {@link Failed}. */
+    record FetchSequenceCallCounts(List<Integer> sequenceIds) implements ControllerMessage {}
+
+    /** In the order of the requested ids. */
+    record SequenceCallCounts(long[] callCounts) implements ControllerMessage {}
+
     /** Answered by {@link ClusterStatus}. */
     record FetchStatus() implements ControllerMessage {}
 
