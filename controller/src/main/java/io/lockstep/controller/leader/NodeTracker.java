@@ -1,5 +1,9 @@
 package io.lockstep.controller.leader;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -50,6 +54,17 @@ public final class NodeTracker {
         ReplicaKey key = new ReplicaKey(dataflowId, role, partition);
         IndexedStatus source = getObservation(nodeId).findStatusOf(key);
         return source == null ? null : source.findProgress(key);
+    }
+
+    /** Returns at least the dataflows for which {@link #findProgress} finds a failure. */
+    public Set<Long> listDataflowsWithFailures() {
+        return observations.values().stream()
+                .flatMap(observation -> Stream.of(observation.latest, observation.complete))
+                .filter(Objects::nonNull)
+                .flatMap(indexed -> indexed.status.replicas().stream())
+                .filter(replica -> replica.failure() != null)
+                .map(ReplicaProgress::dataflowId)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */

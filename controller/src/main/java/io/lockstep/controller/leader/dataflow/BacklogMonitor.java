@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import java.util.Set;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -80,8 +81,9 @@ public final class BacklogMonitor {
 
     private Map<Long, SqlError> collectFailures() {
         Map<Long, SqlError> failures = new LinkedHashMap<>();
+        Set<Long> candidateIds = health.listDataflowsWithFailures();
         for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
-            SqlError failure = DataflowHealth.findFailure(health.assessAll(dataflow));
+            SqlError failure = candidateIds.contains(dataflow.id()) ? DataflowHealth.findFailure(health.assessAll(dataflow)) : null;
             if (failure != null) {
                 failures.put(
                         dataflow.id(),

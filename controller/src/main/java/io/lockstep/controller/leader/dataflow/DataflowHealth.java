@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import java.util.Set;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.NodeTracker;
@@ -77,6 +78,10 @@ public final class DataflowHealth {
                 .map(partition -> partition.failures().getFirst())
                 .findFirst()
                 .orElse(null);
+    }
+
+    Set<Long> listDataflowsWithFailures() {
+        return nodes.listDataflowsWithFailures();
     }
 
     List<Partition> assessViews(Dataflow dataflow, int maxLagCuts) {
