@@ -34,3 +34,30 @@ Every dataflow takes a step and sends an empty frame for every cut, and every re
 views and 110 cuts per second, a node used 2.1 to 2.6 cores at first. It used 0.7 to 1.0 once view replicas stopped logging empty frames and
 visiting each other's work, and 0.2 without writes. A shared watermark for idle streams would remove the rest, but it changes how
 page reads, retention and checkpoints find a replica's cut. It was not built.
+
+The controller's periodic steps visit every dataflow too. These are thread CPU times on the leader with 1,024 idle views and 100 unrelated
+writes per second, from one run of 41 s before and one of 26 s after the backlog stopped assessing dataflows without a failed replica.
+
+| Step | Per second | Before: median, maximum in ms | After |
+| --- | --- | --- | --- |
+| A heartbeat, without its decoding | 15 | 0.04, 0.14 | 0.06, 0.27 |
+| The liveness tick | 10 | 0.03, 0.36 | 0.07, 0.29 |
+| The backlog and merged cuts | 4 | 8.1, 13.8 | 5.1, 10.2 |
+| Placement, supervision and retention | 2 | 5.7, 11.1 | 5.6, 10.5 |
+
+The last two include indexing the newest heartbeats. Making them follow only the changes needs heartbeats that omit idle replicas, and so that same watermark.
+
+## Idle views do not cause the disk writes
+
+Nodes with hundreds of idle views seemed to write 12 to 17 MB/s, and checkpoints were the first guess. With 1,024 views, `write_bytes` in
+`/proc/PID/task/*/io` showed 0.23 MB/s for the threads that write view logs and checkpoints, and 12.0 MB/s for those that write the Raft log,
+which passed only 59 kB/s to the kernel in 194 calls. That counter depends on the size of the writes that preallocated the file, as it would if Linux
+counted a whole large folio for each small write. A script that overwrote 300 bytes and synced them 1,000 times on ext4 showed the same:
+
+| Preallocated in writes of | `write_bytes` per sync | Written to the whole device per sync |
+| --- | --- | --- |
+| 4 KiB | 4.4 kB | 7.1 kB |
+| 64 KiB | 66 kB | 6.7 kB |
+| 1 MiB | 110 kB | 6.4 kB |
+
+The device receives the same in each case, so nothing was changed.

@@ -194,8 +194,8 @@ final class ControllerReplica implements StateMachine {
 
     @Override
     public SnapshotReader openSnapshot() {
-        return SnapshotTransfer.openReader(rpc.endpoint().loop(),
-                appliedPosition, state == null ? null : state.createSnapshot(appliedPosition));
+        return SnapshotTransfer.openReader(
+                rpc.endpoint().loop(), appliedPosition, state == null ? null : state.createSnapshot(appliedPosition));
     }
 
     @Override

@@ -127,10 +127,13 @@ class CutChainTest {
         cluster.simulation.network().partition(List.of(leaderId), followerIds);
 
         Result<long[]> callCounts = cluster.startCall(
-                leaderId, (client, onValue, onError) -> client.fetchSequenceCallCounts(List.of(Catalog.FIRST_ID), onValue, onError));
+                leaderId,
+                (client, onValue, onError) ->
+                        client.fetchSequenceCallCounts(List.of(Catalog.FIRST_ID), onValue, onError));
         cluster.awaitValue(cluster.<Long>startCall(
                 followerIds.getFirst(),
-                (client, onValue, onError) -> client.allocateSequenceRange(Catalog.FIRST_ID, 7, onValue::accept, onError)));
+                (client, onValue, onError) ->
+                        client.allocateSequenceRange(Catalog.FIRST_ID, 7, onValue::accept, onError)));
         cluster.simulation.network().heal();
 
         assertThat(cluster.awaitValue(callCounts)).containsExactly(7);

@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.sql.catalog.Sequence;
-import io.lockstep.sql.SqlException;
 import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.LedgerRecord;
@@ -13,7 +11,9 @@ import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.runtime.Message;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Sequence;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.lockstep.controller.state;
 
-import io.lockstep.runtime.EventLoop;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.SnapshotReader;
 import io.lockstep.replication.SnapshotWriter;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
@@ -18,7 +18,8 @@ public final class SnapshotTransfer {
     private SnapshotTransfer() {}
 
     /** Exports {@code snapshot}, which is null if the cluster has not been created at {@code position}. */
-    public static SnapshotReader openReader(EventLoop loop, LogPosition position, @Nullable ControllerSnapshot snapshot) {
+    public static SnapshotReader openReader(
+            EventLoop loop, LogPosition position, @Nullable ControllerSnapshot snapshot) {
         return new SnapshotReader() {
             private @Nullable ByteReader bytes;
 
@@ -41,7 +42,8 @@ public final class SnapshotTransfer {
                             readChunk(callback);
                         },
                         failure -> {
-                            throw new IllegalStateException("cannot encode the controller snapshot at " + position, failure);
+                            throw new IllegalStateException(
+                                    "cannot encode the controller snapshot at " + position, failure);
                         });
             }
 
@@ -51,7 +53,8 @@ public final class SnapshotTransfer {
     }
 
     /** Collects the chunks, then passes the snapshot and the durability callback to {@code installer}. */
-    public static SnapshotWriter openWriter(EventLoop loop, BiConsumer<@Nullable ControllerSnapshot, Runnable> installer) {
+    public static SnapshotWriter openWriter(
+            EventLoop loop, BiConsumer<@Nullable ControllerSnapshot, Runnable> installer) {
         ByteWriter bytes = new ByteWriter();
         return new SnapshotWriter() {
             @Override
@@ -70,7 +73,8 @@ public final class SnapshotTransfer {
                         () -> CODEC.decode(bytes.toByteArray()),
                         snapshot -> installer.accept(snapshot, onDurable),
                         failure -> {
-                            throw new IllegalStateException("cannot decode a controller snapshot of " + bytes.size() + " bytes", failure);
+                            throw new IllegalStateException(
+                                    "cannot decode a controller snapshot of " + bytes.size() + " bytes", failure);
                         });
             }
 

@@ -38,7 +38,8 @@ class ControllerSnapshotTest {
         List<ControllerSnapshot> installed = new ArrayList<>();
         List<Boolean> lastFlags = new ArrayList<>();
         SnapshotReader reader = SnapshotTransfer.openReader(runtime.loop(0), POSITION, snapshot);
-        SnapshotWriter writer = SnapshotTransfer.openWriter(runtime.loop(0), (copy, _) -> installed.add(requireNonNull(copy)));
+        SnapshotWriter writer =
+                SnapshotTransfer.openWriter(runtime.loop(0), (copy, _) -> installed.add(requireNonNull(copy)));
         SnapshotReader.ChunkCallback copyChunk = (chunk, last) -> writer.writeChunk(chunk, () -> lastFlags.add(last));
 
         reader.readChunk(copyChunk);

@@ -1,12 +1,12 @@
 package io.lockstep.gateway.query;
 
-import com.google.common.collect.Iterators;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -50,7 +50,6 @@ import org.jspecify.annotations.Nullable;
 /** The relations in the schema {@code lockstep}, which describe the cluster. */
 public final class SystemViews {
     private static final int SEQUENCES_PER_REQUEST = 1024;
-
 
     private record Definition(List<ResultColumn> columns, Function<Session, CompletableFuture<List<Object[]>>> rows) {}
 
@@ -135,14 +134,17 @@ public final class SystemViews {
                 .thenApply(_ -> rows);
     }
 
-    private static CompletableFuture<Void> addSequenceRows(Session session, List<Sequence> sequences, List<Object[]> rows) {
+    private static CompletableFuture<Void> addSequenceRows(
+            Session session, List<Sequence> sequences, List<Object[]> rows) {
         List<Integer> sequenceIds = sequences.stream().map(Sequence::id).toList();
         return session.<long[]>call((onResult, onError) ->
                         session.lane().controller().fetchSequenceCallCounts(sequenceIds, onResult, onError))
                 .thenAccept(callCounts -> {
                     for (int i = 0; i < callCounts.length; i++) {
                         Sequence sequence = sequences.get(i);
-                        rows.add(createRow(sequence.name(), callCounts[i] == 0 ? null : computeLastValue(sequence, callCounts[i])));
+                        rows.add(createRow(
+                                sequence.name(),
+                                callCounts[i] == 0 ? null : computeLastValue(sequence, callCounts[i])));
                     }
                 });
     }

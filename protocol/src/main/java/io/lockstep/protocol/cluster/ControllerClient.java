@@ -170,8 +170,10 @@ public final class ControllerClient {
     }
 
     /** Returns where the next range of each sequence starts, after every reservation that completed before this call. */
-    public void fetchSequenceCallCounts(List<Integer> sequenceIds, Consumer<long[]> onCallCounts, Consumer<SqlError> onError) {
-        Consumer<Message> onResponse = response -> onCallCounts.accept(((ControllerMessage.SequenceCallCounts) response).callCounts());
+    public void fetchSequenceCallCounts(
+            List<Integer> sequenceIds, Consumer<long[]> onCallCounts, Consumer<SqlError> onError) {
+        Consumer<Message> onResponse =
+                response -> onCallCounts.accept(((ControllerMessage.SequenceCallCounts) response).callCounts());
         new Call(new ControllerMessage.FetchSequenceCallCounts(sequenceIds), TIMEOUT_NANOS, onResponse, onError).send();
     }
 

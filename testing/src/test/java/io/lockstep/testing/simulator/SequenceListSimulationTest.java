@@ -1,14 +1,14 @@
 package io.lockstep.testing.simulator;
 
-import io.lockstep.controller.feed.FeedMessage;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lockstep.protocol.Service;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Reads {@code lockstep.sequences}, as every backup does. */
@@ -28,16 +28,18 @@ class SequenceListSimulationTest {
         }
         var requestCount = new AtomicInteger();
         simulation.network().setInterceptor((_, destination, message) -> {
-            if (destination.equals(Service.CONTROLLER.addressOn(destination.nodeId())) && !(message instanceof FeedMessage)) {
+            if (destination.equals(Service.CONTROLLER.addressOn(destination.nodeId()))
+                    && !(message instanceof FeedMessage)) {
                 requestCount.incrementAndGet();
             }
             return message;
         });
 
         for (int nodeId : cluster.nodeIds()) {
-        assertThat(cluster.executeSql(nodeId, "SELECT sequence_name || '=' || last_value::text FROM lockstep.sequences"))
-                .containsExactlyInAnyOrderElementsOf(expectedRows);
-}
+            assertThat(cluster.executeSql(
+                            nodeId, "SELECT sequence_name || '=' || last_value::text FROM lockstep.sequences"))
+                    .containsExactlyInAnyOrderElementsOf(expectedRows);
+        }
         assertThat(requestCount).hasValueBetween(1, SEQUENCE_COUNT - 1);
     }
 }

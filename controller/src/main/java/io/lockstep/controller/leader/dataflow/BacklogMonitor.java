@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import java.util.Set;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Derives from the heartbeats how far each active dataflow lags, and whether it advances. */
 public final class BacklogMonitor {
@@ -83,7 +83,9 @@ public final class BacklogMonitor {
         Map<Long, SqlError> failures = new LinkedHashMap<>();
         Set<Long> candidateIds = health.listDataflowsWithFailures();
         for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
-            SqlError failure = candidateIds.contains(dataflow.id()) ? DataflowHealth.findFailure(health.assessAll(dataflow)) : null;
+            SqlError failure = candidateIds.contains(dataflow.id())
+                    ? DataflowHealth.findFailure(health.assessAll(dataflow))
+                    : null;
             if (failure != null) {
                 failures.put(
                         dataflow.id(),
