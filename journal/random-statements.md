@@ -63,3 +63,6 @@ succeeded and 30% changed or returned rows.
 | 15ced5dc | 18 | 12 | 160 | 312,944 | 372,366 | 1: the predicted ids |
 | 15ced5dc | 15 | none | 160 | 316,730 | 376,369 | 1: the missing value |
 | 2b4dd03b | 18 | 14 | 162 | 318,765 | 378,801 | 0 |
+| c1ac445e | 15 | 15 | 162 | 318,445 | 377,988 | 0 |
+
+That is 2,047,290 statements in 43 minutes, on about 7 cores. Only the last run had every fix.
