@@ -1,7 +1,9 @@
 package io.lockstep.testing.differential;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.lockstep.testing.process.TestCluster;
 import io.lockstep.testing.process.TestPostgres;
 import java.sql.Connection;
@@ -15,6 +17,8 @@ import java.util.StringJoiner;
 
 /** Runs statements on Lockstep and on PostgreSQL, where materialized views are plain views, and compares the results. */
 final class DatabasePair implements AutoCloseable {
+    private static final int MAX_PRINTED_LENGTH = 1000;
+
     private final Connection postgres;
     private final TestCluster cluster;
     private final List<String> history = new ArrayList<>();
@@ -85,7 +89,7 @@ final class DatabasePair implements AutoCloseable {
             while (result.next()) {
                 StringJoiner row = new StringJoiner(",", "(", ")");
                 for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    row.add(Objects.requireNonNullElse(result.getString(column), "NULL"));
+                    row.add(abbreviateValue(Objects.requireNonNullElse(result.getString(column), "NULL")));
                 }
                 rows.add(row.toString());
             }
@@ -93,6 +97,12 @@ final class DatabasePair implements AutoCloseable {
             throw new SQLException(query + ": " + e.getMessage(), e.getSQLState(), e);
         }
         return query.contains("ORDER BY") ? rows : rows.stream().sorted().toList();
+    }
+
+    private static String abbreviateValue(String value) {
+        return value.length() <= MAX_PRINTED_LENGTH
+                ? value
+                : "<%d characters, SHA-256 %s>".formatted(value.length(), Hashing.sha256().hashString(value, UTF_8));
     }
 
     private Connection connect(int nodeId, String token) throws SQLException {

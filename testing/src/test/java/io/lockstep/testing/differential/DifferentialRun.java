@@ -28,6 +28,7 @@ final class DifferentialRun {
     private final DatabasePair databases;
     private final Choices choices;
     private final String prefix;
+    private final TextWidth textWidth;
     private final List<RandomTable> tables = new ArrayList<>();
     private final List<FromItem> relations = new ArrayList<>();
     private final List<FromItem> views = new ArrayList<>();
@@ -35,7 +36,8 @@ final class DifferentialRun {
     private final Set<String> nonEmptyViews = new HashSet<>();
     private int changeCount;
 
-    DifferentialRun(DatabasePair databases, long seed) {
+    DifferentialRun(DatabasePair databases, long seed, TextWidth textWidth) {
+        this.textWidth = textWidth;
         this.databases = databases;
         choices = new Choices(seed);
         prefix = "s" + seed + "_";
@@ -63,7 +65,7 @@ final class DifferentialRun {
 
     private void createTables() throws SQLException {
         for (int i = 0; i < TABLE_COUNT; i++) {
-            RandomTable table = new RandomTable(choices, prefix + "t" + i);
+            RandomTable table = new RandomTable(choices, prefix + "t" + i, textWidth);
             databases.execute(table.drawDefinition());
             tables.add(table);
             relations.add(table.toFromItem());

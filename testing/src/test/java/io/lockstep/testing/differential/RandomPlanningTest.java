@@ -32,7 +32,7 @@ class RandomPlanningTest {
             Catalog catalog = Catalog.EMPTY;
             List<FromItem> tables = new ArrayList<>();
             for (String name : List.of("t0", "t1", "t2")) {
-                RandomTable table = new RandomTable(choices, name);
+                RandomTable table = new RandomTable(choices, name, TextWidth.NARROW);
                 catalog = catalog.apply(
                         requireNonNull(((Command.Ddl) analyze(catalog, table.drawDefinition())).change()));
                 tables.add(table.toFromItem());

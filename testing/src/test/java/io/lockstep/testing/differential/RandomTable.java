@@ -10,10 +10,12 @@ final class RandomTable {
     private final String name;
     private final List<TypedSql> columns = new ArrayList<>();
     private final int keyCount;
+    private final TextWidth textWidth;
 
-    RandomTable(Choices choices, String name) {
+    RandomTable(Choices choices, String name, TextWidth textWidth) {
         this.choices = choices;
         this.name = name;
+        this.textWidth = textWidth;
         keyCount = choices.drawInt(1, 2);
         for (int i = 0; i < keyCount; i++) {
             columns.add(new TypedSql(
@@ -26,6 +28,9 @@ final class RandomTable {
         for (int i = choices.drawInt(1, 4); i > 0; i--) {
             columns.add(new TypedSql("v" + i, ValueType.draw(choices)));
         }
+        if (textWidth == TextWidth.MIXED) {
+            columns.add(new TypedSql("w", ValueType.TEXT));
+        }
     }
 
     FromItem toFromItem() {
@@ -34,7 +39,7 @@ final class RandomTable {
 
     String drawDefinition() {
         String definitions = columns.stream()
-                .map(column -> column.sql() + " " + column.type().drawColumnType(choices))
+                .map(column -> column.sql() + " " + (isWide(column) ? "text" : column.type().drawColumnType(choices)))
                 .collect(Collectors.joining(", "));
         return "CREATE TABLE %s (%s, PRIMARY KEY (%s))".formatted(name, definitions, TypedSql.joinSql(getKeyColumns()));
     }
@@ -73,7 +78,11 @@ final class RandomTable {
     private String drawValue(TypedSql column) {
         return !getKeyColumns().contains(column) && choices.drawBoolean(0.2)
                 ? "NULL"
-                : column.type().drawLiteral(choices);
+                : isWide(column) ? textWidth.drawValue(choices) : column.type().drawLiteral(choices);
+    }
+
+    private boolean isWide(TypedSql column) {
+        return textWidth == TextWidth.MIXED && column.type() == ValueType.TEXT && !getKeyColumns().contains(column);
     }
 
     private List<TypedSql> getKeyColumns() {

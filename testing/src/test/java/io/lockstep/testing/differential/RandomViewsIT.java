@@ -10,9 +10,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,14 +34,16 @@ class RandomViewsIT {
                     cluster,
                     FIRST_SEED + seedOffset,
                     SEED_COUNT,
+ TextWidth.NARROW,
                     (databases, choices) -> databases.moveSessionTo(choices.drawInt(0, CLUSTER_SIZE - 1)));
         }
     }
 
-    @Test
-    void viewsEqualPostgresAcrossCrashes() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void viewsEqualPostgresAcrossCrashes(TextWidth textWidth) throws Exception {
         try (TestCluster cluster = startCluster(2, 2)) {
-            runSeeds(cluster, FIRST_SEED + 300000, Math.ceilDiv(SEED_COUNT, 16), (databases, choices) -> {
+            runSeeds(cluster, FIRST_SEED + 300000, Math.ceilDiv(SEED_COUNT, 16), textWidth, (databases, choices) -> {
                 if (choices.drawBoolean(0.25)) {
                     for (int nodeId : choices.drawSubset(List.of(0, 1, 2), CLUSTER_SIZE)) {
                         cluster.killNode(nodeId);
@@ -63,7 +65,7 @@ class RandomViewsIT {
                 Integer.toString(viewPartitions));
     }
 
-    private static void runSeeds(TestCluster cluster, long firstSeed, int seedCount, DifferentialRun.StepHook hook)
+    private static void runSeeds(TestCluster cluster, long firstSeed, int seedCount, TextWidth textWidth, DifferentialRun.StepHook hook)
             throws IOException, SQLException {
         List<Long> failedSeeds = new ArrayList<>();
         int nonEmptyViewCount = 0;
@@ -71,7 +73,7 @@ class RandomViewsIT {
             for (long seed = firstSeed; seed < firstSeed + seedCount && failedSeeds.size() < 5; seed++) {
                 DatabasePair databases = new DatabasePair(cluster, postgres, 0);
                 try (databases) {
-                    nonEmptyViewCount += new DifferentialRun(databases, seed).run(hook);
+                    nonEmptyViewCount += new DifferentialRun(databases, seed, textWidth).run(hook);
                 } catch (SQLException | AssertionError e) {
                     failedSeeds.add(seed);
                     Path directory = Files.createDirectories(Path.of("target", "differential"));
