@@ -119,7 +119,7 @@ final class Cursors {
         session.recordProgress();
         encoder.writeStart(session.output());
         return rows.sendRows(session, ResultCursor.ALL_ROWS, encoder::writeRow).thenAccept(rowCount -> {
-            encoder.writeEnd(session.output());
+            encoder.writeEnd(session.output(), rowCount);
             CommandTags.writeCompletion(session.output(), rows.command(), rowCount);
         });
     }

@@ -35,6 +35,12 @@ final class ResultCursor {
 
     private record EncodedRows(ByteWriter messages, int rowCount) {}
 
+    /** May be called again for the same rows after a {@link WorkInterruption}. */
+    @FunctionalInterface
+    interface RowEncoder {
+        void writeRow(ByteWriter messages, Object[] row, boolean isFirstRow);
+    }
+
     /** Creates a cursor. {@code command} is the tag of the statement that produces the rows. */
     ResultCursor(RowSource source, String command) {
         this.source = source;
@@ -45,8 +51,12 @@ final class ResultCursor {
         return command;
     }
 
-    /** Sends up to {@code maxRowCount} rows, and returns their number. {@code encoder} may run off the loop. */
     CompletableFuture<Long> sendRows(Session session, long maxRowCount, BiConsumer<ByteWriter, Object[]> encoder) {
+        return sendRows(session, maxRowCount, (messages, row, _) -> encoder.accept(messages, row));
+    }
+
+    /** Sends up to {@code maxRowCount} rows, and returns their number. {@code encoder} may run off the loop. */
+    CompletableFuture<Long> sendRows(Session session, long maxRowCount, RowEncoder encoder) {
         if (hasFailed) {
             throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the cursor has failed earlier");
         }
@@ -74,8 +84,7 @@ final class ResultCursor {
     }
 
     /** Sends at least one row of the page, and stops when the output is full or the work budget is used up. */
-    private CompletableFuture<Void> sendPage(
-            Session session, long maxRowCount, BiConsumer<ByteWriter, Object[]> encoder) {
+    private CompletableFuture<Void> sendPage(Session session, long maxRowCount, RowEncoder encoder) {
         session.recordProgress();
         OutputBuffer output = session.connection().output();
         RowPage rows = page;
@@ -90,7 +99,9 @@ final class ResultCursor {
         if (rowCount > 0 || output.isFull()) {
             return session.drainOutputIfFull().thenCompose(_ -> session.yieldLoop());
         }
-        return SessionWork.computeOffLoop(session, () -> encodeOffLoop(rows, startIndex, endIndex, encoder))
+        boolean startsResult = sentRowCount == 0;
+        return SessionWork.computeOffLoop(
+                        session, () -> encodeOffLoop(rows, startIndex, endIndex, startsResult, encoder))
                 .thenCompose(encoded -> {
                     advance(encoded.rowCount());
                     session.connection().memory().checkRoom(encoded.messages().size(), "a row of the result");
@@ -101,7 +112,7 @@ final class ResultCursor {
     }
 
     /** Returns the number of rows written. */
-    private int encodeWithinBudget(OutputBuffer output, int endIndex, BiConsumer<ByteWriter, Object[]> encoder) {
+    private int encodeWithinBudget(OutputBuffer output, int endIndex, RowEncoder encoder) {
         WorkMeter meter = WorkMeter.getCurrent();
         ByteWriter messages = output.writer();
         int completeBytes = messages.size();
@@ -109,7 +120,7 @@ final class ResultCursor {
         long previousLimit = meter.startBudget();
         try {
             for (; index < endIndex && !output.isFull(); index++) {
-                encodeRow(page, index, encoder, messages);
+                encodeRow(page, index, sentRowCount == 0 && index == rowIndex, encoder, messages);
                 completeBytes = messages.size();
             }
         } catch (WorkInterruption _) {
@@ -121,21 +132,21 @@ final class ResultCursor {
     }
 
     private static EncodedRows encodeOffLoop(
-            RowPage rows, int startIndex, int endIndex, BiConsumer<ByteWriter, Object[]> encoder) {
+            RowPage rows, int startIndex, int endIndex, boolean startsResult, RowEncoder encoder) {
         ByteWriter messages = new ByteWriter();
         int index = startIndex;
         for (; index < endIndex && messages.size() < MAX_OFF_LOOP_BYTES; index++) {
             WorkMeter.getCurrent().startStep();
-            encodeRow(rows, index, encoder, messages);
+            encodeRow(rows, index, startsResult && index == startIndex, encoder, messages);
         }
         return new EncodedRows(messages, index - startIndex);
     }
 
     private static void encodeRow(
-            RowPage rows, int index, BiConsumer<ByteWriter, Object[]> encoder, ByteWriter messages) {
+            RowPage rows, int index, boolean isFirstRow, RowEncoder encoder, ByteWriter messages) {
         Object[] row = rows.decodeRow(index);
         ValueCosts.chargeRow(row);
-        encoder.accept(messages, row);
+        encoder.writeRow(messages, row, isFirstRow);
     }
 
     private void advance(int rowCount) {

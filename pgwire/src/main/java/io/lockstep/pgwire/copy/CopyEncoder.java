@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
@@ -42,11 +41,7 @@ public final class CopyEncoder {
 
     public void writeStart(ByteWriter out) {
         BackendMessages.writeCopyOutResponse(out, isBinary(), columns.size());
-        if (isBinary()) {
-            // Clients expect the header in the message of the first row. Its flags and extension length are 0.
-            line.writeBytes(BinaryCopyDecoder.SIGNATURE);
-            line.writeLong(0);
-        } else if (options.hasHeader()) {
+        if (!isBinary() && options.hasHeader()) {
             encodeLine(
                     columns.stream().map(ResultColumn::name).toArray(),
                     Collections.nCopies(types.length, SqlType.TEXT).toArray(SqlType[]::new));
@@ -54,27 +49,33 @@ public final class CopyEncoder {
         }
     }
 
-    public void writeRow(ByteWriter out, Object[] row) {
-        int headerBytes = line.size();
-        try {
-            if (isBinary()) {
-                BackendMessages.writeTuple(line, row, columns, FormatCodes.BINARY, timeZone);
-            } else {
-                encodeLine(row, types);
-            }
-        } catch (WorkInterruption interruption) {
-            line.setSize(headerBytes);
-            throw interruption;
+    /** Depends on no earlier call, so the caller may discard rows from {@code out} and write them again. */
+    public void writeRow(ByteWriter out, Object[] row, boolean isFirstRow) {
+        startLine(isFirstRow);
+        if (isBinary()) {
+            BackendMessages.writeTuple(line, row, columns, FormatCodes.BINARY, timeZone);
+        } else {
+            encodeLine(row, types);
         }
         flushLine(out);
     }
 
-    public void writeEnd(ByteWriter out) {
+    public void writeEnd(ByteWriter out, long rowCount) {
         if (isBinary()) {
+            startLine(rowCount == 0);
             line.writeShort(BinaryCopyDecoder.TRAILER);
             flushLine(out);
         }
         BackendMessages.writeCopyDone(out);
+    }
+
+    private void startLine(boolean isFirstLine) {
+        line.reset();
+        if (isFirstLine && isBinary()) {
+            // Clients expect the header in the message of the first row. Its flags and extension length are 0.
+            line.writeBytes(BinaryCopyDecoder.SIGNATURE);
+            line.writeLong(0);
+        }
     }
 
     private void flushLine(ByteWriter out) {

@@ -127,8 +127,12 @@ class CopyFormatTest {
         ByteWriter messages = new ByteWriter();
         CopyEncoder encoder = new CopyEncoder(options, columns, ZoneOffset.UTC);
         encoder.writeStart(messages);
-        rows.forEach(row -> encoder.writeRow(messages, row.toArray()));
-        encoder.writeEnd(messages);
+        for (int index = 0; index < rows.size(); index++) {
+            // An interrupted computation discards its output, and encodes the same rows again.
+            encoder.writeRow(new ByteWriter(), rows.get(index).toArray(), index == 0);
+            encoder.writeRow(messages, rows.get(index).toArray(), index == 0);
+        }
+        encoder.writeEnd(messages, rows.size());
         ByteWriter data = new ByteWriter();
         for (ByteReader in = new ByteReader(messages.toByteArray()); in.hasRemaining(); ) {
             byte type = in.readByte();
