@@ -16,6 +16,8 @@ final class UnnestOperator implements Operator {
 
     /** The size of the input columns. Measuring an array among them for each element would take quadratic time. */
     private int repeatedBytes;
+    /** An input row whose charge may be interrupted. */
+    private Object @Nullable [] pendingRow;
 
     UnnestOperator(ExecutionTask task, Operator input) {
         this.task = task;
@@ -26,11 +28,13 @@ final class UnnestOperator implements Operator {
     public Object @Nullable [] nextRow() {
         task.chargeWork();
         while (elementIndex == elements.size()) {
-            Object[] row = input.nextRow();
+            Object[] row = pendingRow != null ? pendingRow : input.nextRow();
             if (row == null) {
                 return null;
             }
+            pendingRow = row;
             repeatedBytes = Ints.saturatedCast(ValueCosts.chargeRow(Arrays.copyOf(row, row.length - 1)));
+            pendingRow = null;
             inputRow = row;
             elements = row[row.length - 1] instanceof List<?> array ? array : List.of();
             elementIndex = 0;

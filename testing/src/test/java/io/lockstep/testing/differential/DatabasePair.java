@@ -102,7 +102,8 @@ final class DatabasePair implements AutoCloseable {
     private static String abbreviateValue(String value) {
         return value.length() <= MAX_PRINTED_LENGTH
                 ? value
-                : "<%d characters, SHA-256 %s>".formatted(value.length(), Hashing.sha256().hashString(value, UTF_8));
+                : "<%d characters, SHA-256 %s>"
+                        .formatted(value.length(), Hashing.sha256().hashString(value, UTF_8));
     }
 
     private Connection connect(int nodeId, String token) throws SQLException {

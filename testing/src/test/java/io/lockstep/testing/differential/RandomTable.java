@@ -39,7 +39,8 @@ final class RandomTable {
 
     String drawDefinition() {
         String definitions = columns.stream()
-                .map(column -> column.sql() + " " + (isWide(column) ? "text" : column.type().drawColumnType(choices)))
+                .map(column -> column.sql() + " "
+                        + (isWide(column) ? "text" : column.type().drawColumnType(choices)))
                 .collect(Collectors.joining(", "));
         return "CREATE TABLE %s (%s, PRIMARY KEY (%s))".formatted(name, definitions, TypedSql.joinSql(getKeyColumns()));
     }
@@ -82,7 +83,9 @@ final class RandomTable {
     }
 
     private boolean isWide(TypedSql column) {
-        return textWidth == TextWidth.MIXED && column.type() == ValueType.TEXT && !getKeyColumns().contains(column);
+        return textWidth == TextWidth.MIXED
+                && column.type() == ValueType.TEXT
+                && !getKeyColumns().contains(column);
     }
 
     private List<TypedSql> getKeyColumns() {

@@ -34,7 +34,7 @@ class RandomViewsIT {
                     cluster,
                     FIRST_SEED + seedOffset,
                     SEED_COUNT,
- TextWidth.NARROW,
+                    TextWidth.NARROW,
                     (databases, choices) -> databases.moveSessionTo(choices.drawInt(0, CLUSTER_SIZE - 1)));
         }
     }
@@ -65,7 +65,8 @@ class RandomViewsIT {
                 Integer.toString(viewPartitions));
     }
 
-    private static void runSeeds(TestCluster cluster, long firstSeed, int seedCount, TextWidth textWidth, DifferentialRun.StepHook hook)
+    private static void runSeeds(
+            TestCluster cluster, long firstSeed, int seedCount, TextWidth textWidth, DifferentialRun.StepHook hook)
             throws IOException, SQLException {
         List<Long> failedSeeds = new ArrayList<>();
         int nonEmptyViewCount = 0;

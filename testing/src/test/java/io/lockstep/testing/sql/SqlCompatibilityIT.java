@@ -62,6 +62,19 @@ final class SqlCompatibilityIT {
         assertSameOutcomes(RandomQueries.generateScript(Integer.getInteger("lockstep.random.queries", 500)), "simple");
     }
 
+    /** The width of the row determines which operator's charge exceeds the work budget. */
+    @Test
+    void unnestKeepsRowsOfEveryWidth() throws SQLException {
+        StringBuilder script = new StringBuilder("""
+                CREATE TABLE widths (id int PRIMARY KEY, body text);
+                INSERT INTO widths SELECT n, repeat('a', n * 1500) FROM generate_series(1, 100) n;
+                """);
+        for (int id = 1; id <= 100; id++) {
+            script.append("SELECT body, n FROM widths, unnest(ARRAY[1, 2]) n WHERE id = %d;".formatted(id));
+        }
+        assertSameOutcomes(script + "DROP TABLE widths", "simple");
+    }
+
     private static void assertSameOutcomes(String script, String queryMode) throws SQLException {
         String option = "&preferQueryMode=" + queryMode;
         SoftAssertions assertions = new SoftAssertions();
