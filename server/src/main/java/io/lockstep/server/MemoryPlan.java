@@ -31,6 +31,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
     public enum Pool {
         COMPUTATIONS(null),
         LARGE_ARRAYS(null),
+        OPEN_TRANSACTIONS(null),
         SESSIONS(null),
         WIDE_ROWS(null),
         WRITE_SETS(null),
@@ -120,7 +121,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
                 case SESSIONS -> Math.max(heapBytes() / 6, 32L << 20);
                 case WIDE_ROWS -> Math.max(heapBytes() / 9, 16L << 20);
                 case COMPUTATIONS -> Math.min(heapBytes() * 2 / 9, reserveBytes());
-                case LARGE_ARRAYS, WRITE_SETS -> heapBytes() / 5;
+                case LARGE_ARRAYS, OPEN_TRANSACTIONS, WRITE_SETS -> heapBytes() / 5;
                 case PROJECTOR_CUTS -> getBudget(Role.PROJECTOR) / 4;
                 case PROJECTOR_SCAN_PAGES -> getBudget(Role.PROJECTOR) / 8;
                 case PROJECTOR_ENTRIES, PROJECTOR_SPILLED_PAGES, PROJECTOR_WIDE_SCAN_PAGES ->

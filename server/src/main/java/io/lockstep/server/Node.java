@@ -20,6 +20,7 @@ import io.lockstep.protocol.view.client.RoutingViewClient;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.storage.StateStoreFactory;
 import io.lockstep.view.ViewHost;
 import java.io.IOException;
@@ -114,7 +115,9 @@ public final class Node {
                     stores,
                     cluster,
                     reporter,
-                    memory.createPool(MemoryPlan.Pool.WRITE_SETS),
+                    new LeaderMemory(
+                            memory.createPool(MemoryPlan.Pool.WRITE_SETS),
+                            memory.createPool(MemoryPlan.Pool.OPEN_TRANSACTIONS)),
                     config.memory().getBudget(Role.SHARD));
         }
         var guard = new CrashLoopGuard(runtime, cluster, joined::listProgress);

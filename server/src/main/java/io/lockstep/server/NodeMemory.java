@@ -19,7 +19,11 @@ final class NodeMemory {
     MemoryPool createPool(MemoryPlan.Pool pool) {
         String name = pool.name().toLowerCase(Locale.ROOT);
         long capacityBytes = shares.getCapacityBytes(pool);
-        return (pool.role() == null ? reserve.createChild(name, capacityBytes) : new MemoryPool(name, capacityBytes))
-                .registerMetrics(metrics);
+        MemoryPool created = switch (pool) {
+            case COMPUTATIONS, LARGE_ARRAYS -> reserve.createTransientChild(name, capacityBytes);
+            default ->
+                pool.role() == null ? reserve.createChild(name, capacityBytes) : new MemoryPool(name, capacityBytes);
+        };
+        return created.registerMetrics(metrics);
     }
 }

@@ -12,8 +12,8 @@ import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.shard.ShardHost;
+import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.storage.StateStoreFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,11 +43,7 @@ final class ShardLanes {
     }
 
     void startShards(
-            StateStoreFactory stores,
-            ClusterView view,
-            StatusReporter reporter,
-            MemoryPool writeSets,
-            long memoryBytes) {
+            StateStoreFactory stores, ClusterView view, StatusReporter reporter, LeaderMemory pools, long memoryBytes) {
         cluster = view;
         for (int index = 0; index < laneCount; index++) {
             ShardHost host = new ShardHost(
@@ -57,7 +53,7 @@ final class ShardLanes {
                     stores,
                     view,
                     reporter,
-                    writeSets,
+                    pools,
                     memoryBytes / laneCount);
             reporter.addCaughtUpCondition(host::isCaughtUp);
         }

@@ -25,8 +25,8 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.rpc.RpcEndpoint;
+import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.shard.leader.LeaderServices;
 import io.lockstep.shard.scan.UndoBudget;
 import io.lockstep.shard.state.AppliedState;
@@ -70,7 +70,7 @@ public final class ShardHost implements AutoCloseable {
             StateStoreFactory stores,
             ClusterView cluster,
             StatusReporter reporter,
-            MemoryPool writeSets,
+            LeaderMemory pools,
             long memoryBytes) {
         this.lane = lane;
         this.loop = runtime.loop(lane.lane());
@@ -82,7 +82,7 @@ public final class ShardHost implements AutoCloseable {
                         runtime.network(), Service.SHARD.addressOn(runtime.nodeId(), lane.lane()), this::onMessage)
                 .endpoint();
         LeaderServices leaderServices =
-                new LeaderServices(runtime, endpoint, cluster, store, replication, writeSets, memoryBytes * 5 / 8);
+                new LeaderServices(runtime, endpoint, cluster, store, replication, pools, memoryBytes * 5 / 8);
         this.context = new ShardReplica.Context(
                 runtime.nodeId(),
                 endpoint,

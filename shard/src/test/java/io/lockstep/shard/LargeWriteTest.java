@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lockstep.protocol.shard.ChangeStreamClient;
 import io.lockstep.protocol.shard.ChangeSubscription;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.KeyCodec;
 import java.time.Duration;
@@ -62,6 +63,60 @@ class LargeWriteTest {
 
         assertThat(cluster.fail(1, inserts).sqlState()).isEqualTo(SqlState.OUT_OF_MEMORY);
         assertThat(cluster.query(1, "SELECT id FROM documents WHERE k = 1")).isEmpty();
+    }
+
+    @Test
+    void wideRowsAndSortBuffersWaitForMemory() {
+        cluster.commit(1, INSERT.formatted(1, 0));
+        for (int id = 1; id <= 8; id++) {
+            cluster.commit(1, "INSERT INTO documents VALUES (1, %1$d, repeat('%1$d', 300000))".formatted(id));
+        }
+
+        assertThat(queryAfterMemoryIsReleased("SELECT length(body) FROM documents WHERE k = 1 AND id = 0"))
+                .containsExactly("[5000000]");
+        assertThat(queryAfterMemoryIsReleased(
+                        "SELECT id FROM documents WHERE k = 1 AND id > 0 ORDER BY body DESC OFFSET 6"))
+                .containsExactly("[2]", "[1]");
+    }
+
+    @Test
+    void openTransactionsShareThePoolOfTheirNode() {
+        long[] keys = LongStream.iterate(0, k -> k + 1)
+                .filter(k -> ShardCluster.getShardId(k) == 0)
+                .limit(2)
+                .toArray();
+        ShardTransaction first = cluster.client.begin(List.of(KeyCodec.encodeValue(keys[0])), () -> true);
+        ShardTransaction second = cluster.client.begin(List.of(KeyCodec.encodeValue(keys[1])), () -> true);
+
+        assertThat(insertRows(first, keys[0], 6).error()).isNull();
+        assertThat(insertRows(second, keys[1], 1).error().sqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+
+        cluster.clientRuntime.loop(0).execute(first::rollback);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(insertRows(second, keys[1], 1).error()).isNull();
+    }
+
+    private ShardResult insertRows(ShardTransaction transaction, long key, int rowCount) {
+        String[] inserts = IntStream.range(0, rowCount)
+                .mapToObj(id -> INSERT.formatted(key, id))
+                .toArray(String[]::new);
+        return cluster.await(
+                callback -> transaction.execute(cluster.prepareAll(inserts), ShardCluster.OPTIONS, callback));
+    }
+
+    private List<String> queryAfterMemoryIsReleased(String sql) {
+        List<ShardResult> results = new ArrayList<>();
+        cluster.writeSetPools.forEach(pool -> pool.forceReserve(pool.getCapacityBytes()));
+        cluster.clientRuntime
+                .loop(0)
+                .execute(() -> cluster.client.read(
+                        KeyCodec.encodeValue(1L), cluster.prepareAll(sql), ShardCluster.OPTIONS, results::add));
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(results).as("results of %s while the pool is full", sql).isEmpty();
+
+        cluster.writeSetPools.forEach(pool -> pool.release(pool.getCapacityBytes()));
+        cluster.simulation.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1));
+        return ShardCluster.formatRows(results.getFirst());
     }
 
     @Test

@@ -27,6 +27,7 @@ import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -118,7 +119,7 @@ final class ShardCluster {
                         storeDecorator.apply(simulation.node(nodeId).stateStores()),
                         view,
                         new PositionRecorder(nodeId),
-                        writeSetPools.getLast(),
+                        new LeaderMemory(writeSetPools.getLast(), new MemoryPool("open_transactions", 24 << 20)),
                         memoryBytes));
     }
 

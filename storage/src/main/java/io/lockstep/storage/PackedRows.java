@@ -4,7 +4,6 @@ import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +68,12 @@ public final class PackedRows {
             output.array()[lengthOffset] = (byte) length;
             return;
         }
-        byte[] encoded = Arrays.copyOfRange(output.array(), lengthOffset + 1, output.size());
+        int rowOffset = lengthOffset + ByteWriter.countVarLongBytes(length);
+        byte[] array = output.reserve(rowOffset + length - output.size());
+        System.arraycopy(array, lengthOffset + 1, array, rowOffset, length);
         output.setSize(lengthOffset);
-        output.writeLengthPrefixed(encoded);
+        output.writeVarInt(length);
+        output.setSize(rowOffset + length);
     }
 
     public static List<@Nullable Object[]> decode(byte[] packed) {

@@ -28,7 +28,6 @@ import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,7 @@ final class ClusterScans implements ScanProvider {
     private final ScanCache cache;
     private final IndexChooser indexes;
     private final @Nullable Cut cut;
-    private final Map<Integer, List<Object[]>> lockedRows;
+    private final LockedRows lockedRows;
     private final Set<ByteKey> lockedKeys;
 
     /**
@@ -48,14 +47,10 @@ final class ClusterScans implements ScanProvider {
      *
      * @param catalogVersion the version under which the query was planned
      * @param cut null if the query reads no table, and at most one view once
-     * @param lockedRows by table id, the rows under the transaction's keys, which replace those at the cut
+     * @param lockedRows the rows under the transaction's keys, which replace those at the cut
      */
     ClusterScans(
-            StatementContext context,
-            long catalogVersion,
-            ScanCache cache,
-            @Nullable Cut cut,
-            Map<Integer, List<Object[]>> lockedRows) {
+            StatementContext context, long catalogVersion, ScanCache cache, @Nullable Cut cut, LockedRows lockedRows) {
         this.context = context;
         this.lane = context.session().lane();
         this.catalogVersion = catalogVersion;
@@ -113,7 +108,7 @@ final class ClusterScans implements ScanProvider {
         if (query.scan() instanceof Plan.SystemScan scan) {
             return RowSources.openSystemView(context.session(), scan.name());
         }
-        if (query.scan() instanceof Plan.TableScan(Table table, var _) && lockedRows.containsKey(table.id())) {
+        if (query.scan() instanceof Plan.TableScan(Table table, var _) && lockedRows.hasTable(table)) {
             ScanQuery unlimited = new ScanQuery(
                     Plans.scanTable(table),
                     query.filter(),
@@ -121,7 +116,9 @@ final class ClusterScans implements ScanProvider {
                     null,
                     null,
                     Plans.getColumnReferences(Plans.scanTable(table)));
-            return RowSources.mapPages(openStoredRows(unlimited), page -> replaceLockedRows(table, page));
+            return RowSources.appendPages(
+                    RowSources.mapPages(openStoredRows(unlimited), page -> removeLockedRows(table, page)),
+                    lockedRows.listPages(table));
         }
         return openStoredRows(query);
     }
@@ -181,16 +178,12 @@ final class ClusterScans implements ScanProvider {
     }
 
     private boolean hasLockedRows(ScanQuery query) {
-        return query.scan() instanceof Plan.TableScan scan
-                && lockedRows.containsKey(scan.table().id());
+        return query.scan() instanceof Plan.TableScan scan && lockedRows.hasTable(scan.table());
     }
 
-    private RowPage replaceLockedRows(Table table, RowPage page) {
+    private RowPage removeLockedRows(Table table, RowPage page) {
         List<Object[]> rows = new ArrayList<>(page.rows());
         rows.removeIf(row -> lockedKeys.contains(new ByteKey(KeyCodec.encodeValue(row[table.getShardKeyColumn()]))));
-        if (page.isLast()) {
-            rows.addAll(lockedRows.getOrDefault(table.id(), List.of()));
-        }
         return new RowPage(rows, page.isLast());
     }
 }

@@ -3,6 +3,7 @@ package io.lockstep.gateway.query;
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.TransactionIsolation;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.sql.SqlException;
@@ -12,11 +13,9 @@ import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Checks all acknowledged rows against a new constraint. Unlike other queries, its plan names the table definitions of
@@ -55,46 +54,28 @@ public final class ConstraintCheck {
     }
 
     /** Reads under the definitions in {@code catalog}, and returns rows with the columns of {@code tables}. */
-    private static CompletableFuture<Map<Integer, List<Object[]>>> readOwnRows(
-            Session session, Catalog catalog, List<Table> tables) {
+    private static CompletableFuture<LockedRows> readOwnRows(Session session, Catalog catalog, List<Table> tables) {
         return LockedRows.readTables(
                         session.transaction(), catalog, Lists.transform(tables, table -> catalog.getTable(table.id())))
-                .thenApply(rowsByTableId -> {
-                    Map<Integer, List<Object[]>> result = new TreeMap<>();
-                    for (Table table : tables) {
-                        List<Object[]> rows = rowsByTableId.get(table.id());
-                        if (rows != null) {
-                            result.put(
-                                    table.id(),
-                                    Lists.transform(
-                                            rows,
-                                            row -> Arrays.copyOf(
-                                                    table.padRow(row),
-                                                    table.columns().size())));
-                        }
-                    }
-                    return result;
-                });
+                .thenApply(rows -> rows.convertColumns(tables));
     }
 
     private static CompletableFuture<List<Object[]>> findViolations(
-            Session session, Plan plan, List<Table> storedTables, Map<Integer, List<Object[]>> ownRows) {
+            Session session, Plan plan, List<Table> storedTables, LockedRows ownRows) {
         Plan storedPlan = replaceUnstoredTables(plan, storedTables);
         TransactionIsolation isolation = session.transaction().isolation();
-        return isolation.acquireSnapshot(true).thenCompose(snapshot -> {
+        Function<Snapshot, RowSource> execution = snapshot -> {
             StatementContext context = new StatementContext(session, new Object[0]);
             ClusterScans scans = new ClusterScans(
                     context, snapshot.catalog().version(), new ScanCache(storedPlan), snapshot.cut(), ownRows);
             session.token().addCut(snapshot.cut().number());
             RowSource rows = RowSources.addCloseAction(
                     ClusterScans.execute(storedPlan, context, scans), () -> isolation.releaseSnapshot(snapshot));
-            return RowSources.collectRows(
-                    session,
-                    new TableScanLease(
-                            rows,
-                            session.lane().loop(),
-                            session.lane().resources().scanPermits()));
-        });
+            return new TableScanLease(
+                    rows, session.lane().loop(), session.lane().resources().scanPermits());
+        };
+        return ownRows.openSource(session, () -> isolation.acquireSnapshot(true).thenApply(execution))
+                .thenCompose(rows -> RowSources.collectRows(session, rows));
     }
 
     /** Concurrent DDL may have given the storage id of an unpublished table to another table. */

@@ -10,6 +10,7 @@ import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.executor.ScanProvider;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
@@ -105,13 +106,18 @@ final class KeyedRead {
             if (remainder instanceof Plan.SystemScan) {
                 return RowSource.of(results.getFirst().decodeRowsLazily());
             }
-            return ClusterScans.execute(remainder, context, query -> {
+            ScanProvider provider = query -> {
                 String name = query.scan().name();
                 return name.startsWith(RESULT_PREFIX)
                         ? RowSource.of(results.get(Integer.parseInt(name.substring(RESULT_PREFIX.length())))
                                 .decodeRowsLazily())
                         : RowSources.openSystemView(context.session(), name);
-            });
+            };
+            return RowSources.holdMemory(
+                    context.session(),
+                    StatementResult.sumPackedBytes(results),
+                    "the rows under a shard key value",
+                    () -> ClusterScans.execute(remainder, context, provider));
         });
     }
 

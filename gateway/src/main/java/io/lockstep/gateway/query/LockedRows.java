@@ -2,44 +2,104 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
-/** Reads the rows under a transaction's own shard key values, since no cut has its uncommitted writes. */
+/** The rows under a transaction's own shard key values, which are read from their leaders since no cut has its uncommitted writes. */
 final class LockedRows {
-    private LockedRows() {}
+    static final LockedRows NONE = new LockedRows(Map.of(), 0);
 
-    /** Returns the rows of {@code tables}, which are definitions in {@code catalog}, by table id. */
-    static CompletableFuture<Map<Integer, List<Object[]>>> readTables(
-            Transaction transaction, Catalog catalog, List<Table> tables) {
+    private static final String PURPOSE = "the rows under the transaction's shard key values";
+
+    /** One page for each shard key value. */
+    private final Map<Integer, List<List<Object[]>>> pagesByTableId;
+
+    private final long packedBytes;
+
+    private LockedRows(Map<Integer, List<List<Object[]>>> pagesByTableId, long packedBytes) {
+        this.pagesByTableId = pagesByTableId;
+        this.packedBytes = packedBytes;
+    }
+
+    /** Reads the rows of {@code tables}, which are definitions in {@code catalog}. */
+    static CompletableFuture<LockedRows> readTables(Transaction transaction, Catalog catalog, List<Table> tables) {
         Map<Integer, List<ShardCall>> calls = new TreeMap<>();
         for (Table table : tables) {
             if (table.hasPrimaryKey() && !transaction.getLockedKeys().isEmpty()) {
                 calls.computeIfAbsent(table.id(), _ -> enqueueTableRead(transaction, catalog, table));
             }
         }
-        return transaction
-                .flush()
-                .thenApply(_ -> ImmutableMap.copyOf(Maps.transformValues(
-                        calls,
-                        tableCalls -> tableCalls.stream()
-                                .flatMap(call -> call.getResult().decodeRows().stream())
-                                .toList())));
+        return transaction.flush().thenApply(_ -> {
+            Map<Integer, List<List<Object[]>>> pages = new TreeMap<>();
+            long byteCount = 0;
+            for (Map.Entry<Integer, List<ShardCall>> tableCalls : calls.entrySet()) {
+                List<StatementResult> results = Lists.transform(tableCalls.getValue(), ShardCall::getResult);
+                pages.put(tableCalls.getKey(), Lists.transform(results, StatementResult::decodeRowsLazily));
+                byteCount += StatementResult.sumPackedBytes(results);
+            }
+            return new LockedRows(pages, byteCount);
+        });
+    }
+
+    boolean hasTable(Table table) {
+        return pagesByTableId.containsKey(table.id());
+    }
+
+    List<List<Object[]>> listPages(Table table) {
+        return pagesByTableId.getOrDefault(table.id(), List.of());
+    }
+
+    /** Returns these rows with the columns of {@code tables}, which may be older or newer definitions. */
+    LockedRows convertColumns(List<Table> tables) {
+        Map<Integer, List<List<Object[]>>> pages = new TreeMap<>();
+        for (Table table : tables) {
+            if (hasTable(table)) {
+                int columnCount = table.columns().size();
+                pages.put(
+                        table.id(),
+                        Lists.transform(
+                                listPages(table),
+                                page -> Lists.transform(page, row -> Arrays.copyOf(table.padRow(row), columnCount))));
+            }
+        }
+        return new LockedRows(pages, packedBytes);
+    }
+
+    /** Opens a source over these rows, which count as the session's memory from now until it is closed. */
+    CompletableFuture<RowSource> openSource(Session session, Supplier<CompletableFuture<RowSource>> opener) {
+        if (packedBytes == 0) {
+            return opener.get();
+        }
+        SessionMemory.Allocation memory = session.connection().memory().createAllocation(PURPOSE);
+        memory.resize(packedBytes);
+        return Futures.call(opener)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        memory.release();
+                    }
+                })
+                .thenApply(source -> RowSources.addCloseAction(source, memory::release));
     }
 
     static List<Table> listScannedTables(Plan plan) {

@@ -24,7 +24,6 @@ import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +127,7 @@ public final class PreparedQuery {
                     RowSource.of(List.<Object[]>of(Evaluator.evaluateAll(singleRowOutputs, new Object[0], context))));
         }
         if (storedScans.isEmpty()) {
-            return CompletableFuture.completedFuture(execute(context, null, Map.of()));
+            return CompletableFuture.completedFuture(execute(context, null, LockedRows.NONE));
         }
         if (keyedRead == null || session.transaction().isolation().holdsOneCut()) {
             return openScans(context);
@@ -146,16 +145,17 @@ public final class PreparedQuery {
         // positions.
         boolean isLatest = scansAllShards || session.settings().readsLatest();
         if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
-            return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, Map.of()));
+            return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
         return LockedRows.readTables(transaction, catalog, scannedTables)
-                .thenCompose(lockedRows -> coverKeyedShards(context)
-                        .thenCompose(_ -> transaction.isolation().acquireSnapshot(isLatest))
-                        .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows)));
+                .thenCompose(lockedRows -> lockedRows.openSource(
+                        session,
+                        () -> coverKeyedShards(context)
+                                .thenCompose(_ -> transaction.isolation().acquireSnapshot(isLatest))
+                                .thenApply(snapshot -> executeAtSnapshot(context, snapshot, lockedRows))));
     }
 
-    private RowSource executeAtSnapshot(
-            StatementContext context, Snapshot snapshot, Map<Integer, List<Object[]>> lockedRows) {
+    private RowSource executeAtSnapshot(StatementContext context, Snapshot snapshot, LockedRows lockedRows) {
         Session session = context.session();
         RowSource rows = RowSources.addCloseAction(
                 execute(context, snapshot.cut(), lockedRows),
@@ -171,7 +171,7 @@ public final class PreparedQuery {
                 : rows;
     }
 
-    private RowSource execute(StatementContext context, @Nullable Cut cut, Map<Integer, List<Object[]>> lockedRows) {
+    private RowSource execute(StatementContext context, @Nullable Cut cut, LockedRows lockedRows) {
         return ClusterScans.execute(
                 plan, context, new ClusterScans(context, catalog.version(), scanCache, cut, lockedRows));
     }

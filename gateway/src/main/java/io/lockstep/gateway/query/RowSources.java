@@ -2,6 +2,7 @@ package io.lockstep.gateway.query;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
@@ -10,6 +11,7 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Adapters between {@link RowSource} and futures. */
@@ -52,9 +55,19 @@ public final class RowSources {
     /** Returns a source of the result of {@link #collectRows}, which counts as the session's memory until it is closed. */
     public static RowSource holdRows(Session session, List<Object[]> rows) {
         long byteCount = rows.stream().mapToLong(ShardStatement::estimateBytes).sum();
-        session.connection().memory().reserve(byteCount, MATERIALIZED_RESULT);
-        return addCloseAction(
-                RowSource.of(rows), () -> session.connection().memory().release(byteCount));
+        return holdMemory(session, byteCount, MATERIALIZED_RESULT, () -> RowSource.of(rows));
+    }
+
+    /** Opens a source that counts as {@code byteCount} of the session's memory until it is closed, or throws 53200. */
+    static RowSource holdMemory(Session session, long byteCount, String purpose, Supplier<RowSource> opener) {
+        SessionMemory memory = session.connection().memory();
+        memory.reserve(byteCount, purpose);
+        try {
+            return addCloseAction(opener.get(), () -> memory.release(byteCount));
+        } catch (RuntimeException e) {
+            memory.release(byteCount);
+            throw e;
+        }
     }
 
     /** Passes each page to {@code consumer}, and closes {@code source}. */
@@ -86,6 +99,26 @@ public final class RowSources {
     static RowSource mapPages(RowSource source, UnaryOperator<RowPage> mapper) {
         return new Adapter(
                 (onPage, onError) -> source.fetch(page -> onPage.accept(mapper.apply(page)), onError), source::close);
+    }
+
+    /** Returns the pages of {@code source}, followed by {@code pages}. */
+    static RowSource appendPages(RowSource source, List<List<Object[]>> pages) {
+        Iterator<List<Object[]>> remaining = pages.iterator();
+        AtomicBoolean isSourceFinished = new AtomicBoolean();
+        return new Adapter(
+                (onPage, onError) -> {
+                    if (isSourceFinished.get()) {
+                        onPage.accept(new RowPage(remaining.next(), !remaining.hasNext()));
+                        return;
+                    }
+                    source.fetch(
+                            page -> {
+                                isSourceFinished.set(page.isLast());
+                                onPage.accept(new RowPage(page.rows(), page.isLast() && !remaining.hasNext()));
+                            },
+                            onError);
+                },
+                source::close);
     }
 
     static RowSource addCloseAction(RowSource source, Runnable action) {

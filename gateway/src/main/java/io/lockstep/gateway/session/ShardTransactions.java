@@ -8,6 +8,7 @@ import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -75,6 +76,9 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
     private int unsentCallCount;
     private long unsentBytes;
     private long totalBytes;
+
+    /** The session's memory for the results of some keys, while it waits for those of others. */
+    private long heldResultBytes;
 
     private boolean isPrepared;
     private boolean locksInKeyOrder;
@@ -402,6 +406,9 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
 
     private CompletableFuture<Void> handleReply(Participant participant, ShardResult result, boolean commits) {
         session.token().addResult(result);
+        if (!commits && participants.size() > 1 && !tryHoldResults(participant, result)) {
+            return Futures.DONE;
+        }
         List<ShardCall> calls = participant.unsentCalls;
         for (int i = 0; i < result.statements().size(); i++) {
             calls.get(i).setResult(result.statements().get(i));
@@ -422,7 +429,24 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                 });
     }
 
+    /** Counts the rows of {@code result}, or fails {@code participant} with 53200. A rollback then undoes its statements. */
+    private boolean tryHoldResults(Participant participant, ShardResult result) {
+        long byteCount = StatementResult.sumPackedBytes(result.statements());
+        try {
+            session.connection().memory().reserve(byteCount, "the results of several shard key values");
+            heldResultBytes += byteCount;
+            return true;
+        } catch (SqlException e) {
+            participant.error = e.error();
+            return false;
+        }
+    }
+
     private void finishRequests(List<Participant> targets, boolean commits) {
+        if (heldResultBytes > 0) {
+            session.connection().memory().release(heldResultBytes);
+            heldResultBytes = 0;
+        }
         if (waitReporter != null) {
             waitReporter.cancel();
             waitReporter = null;

@@ -4,6 +4,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.WriteOutcome;
 import io.lockstep.pgwire.OutputBuffer;
+import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.runtime.work.WorkMeter;
@@ -108,19 +109,30 @@ final class DeferredReplies {
             writeReplies(replyCount, rows);
             return Futures.DONE;
         }
-        CompletableFuture<List<ByteWriter>> encoded = new CompletableFuture<>();
-        var _ = Computation.start(session.lane().loop(), encoding, encoded::complete, failure -> {
-            writeReplies(0, List.of());
-            SqlError error = Futures.toSqlError(failure);
-            encoded.completeExceptionally(
-                    session.transaction().isInBlock()
-                            ? new SqlException(error)
-                            : new SqlException(
-                                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                                    "the transaction may have committed, but its result cannot be sent: "
-                                            + error.message()));
-        });
-        return encoded.thenAccept(result -> writeReplies(replyCount, result));
+        SessionMemory.Allocation memory = session.connection().memory().createAllocation("the returned rows");
+        return Futures.call(() -> {
+                    memory.resize(replies.subList(0, replyCount).stream()
+                            .mapToLong(reply -> reply.outcome.sumReturnedBytes())
+                            .sum());
+                    CompletableFuture<List<ByteWriter>> encoded = new CompletableFuture<>();
+                    var _ = Computation.start(
+                            session.lane().loop(), encoding, encoded::complete, encoded::completeExceptionally);
+                    return encoded;
+                })
+                .whenComplete((_, _) -> memory.release())
+                .exceptionally(failure -> {
+                    writeReplies(0, List.of());
+                    throw createUnsentResultError(Futures.toSqlError(failure));
+                })
+                .thenAccept(result -> writeReplies(replyCount, result));
+    }
+
+    private SqlException createUnsentResultError(SqlError cause) {
+        return session.transaction().isInBlock()
+                ? new SqlException(cause)
+                : new SqlException(
+                        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                        "the transaction may have committed, but its result cannot be sent: " + cause.message());
     }
 
     private Supplier<ByteWriter> createRowsEncoder(Reply reply) {
@@ -128,7 +140,10 @@ final class DeferredReplies {
         return () -> {
             ByteWriter messages = new ByteWriter();
             if (reply.portal.statement().returnsRows()) {
-                for (Object[] row : reply.outcome.decodeReturnedRows()) {
+                List<Object[]> rows = reply.outcome.decodeReturnedRows();
+                // Growth by doubling would need up to three times the size of a large result.
+                var _ = messages.reserve(Math.toIntExact(reply.outcome.sumReturnedBytes() * 17 / 16));
+                for (Object[] row : rows) {
                     ValueCosts.chargeRow(row);
                     encoder.accept(messages, row);
                 }

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.write;
 
 import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,19 @@ public record WriteOutcome(List<ShardCall> calls, long bulkRowCount) {
         return rowCount;
     }
 
+    public long sumReturnedBytes() {
+        long byteCount = 0;
+        for (ShardCall call : calls) {
+            byteCount += call.getResult().packedRows().length;
+        }
+        return byteCount;
+    }
+
     public List<Object[]> decodeReturnedRows() {
+        if (calls.size() == 1 && sumReturnedBytes() >= LargeArrays.MIN_BYTES) {
+            ValueCosts.chargeValue(calls.getFirst().getResult().packedRows(), 1);
+            return calls.getFirst().getResult().decodeRowsLazily();
+        }
         List<Object[]> rows = new ArrayList<>(calls.size());
         for (ShardCall call : calls) {
             ValueCosts.chargeValue(call.getResult().packedRows(), 1);

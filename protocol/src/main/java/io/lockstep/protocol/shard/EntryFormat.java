@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * change           flags, storage id (varint), key, [before image], [after image] (each length-prefixed)
  * </pre>
  *
- * An entry has at most one change per key. Images are {@link io.lockstep.storage.RowCodec} rows.
+ * An entry has at most one change per key. Rows precede index entries, and each are sorted by storage id and key.
+ * Images are {@link io.lockstep.storage.RowCodec} rows.
  */
 public final class EntryFormat {
     static final int HAS_BEFORE = 1;

@@ -40,6 +40,14 @@ public final class RowChangeCursor {
         return new RowChangeCursor(new ByteReader(changes));
     }
 
+    /** Starts on the change of {@code payload} that has {@code changeOffset}. */
+    public static RowChangeCursor atChange(byte[] payload, int changeOffset) {
+        RowChangeCursor cursor = ofChanges(payload);
+        cursor.input.skip(changeOffset);
+        cursor.nextIncludingIndexEntries();
+        return cursor;
+    }
+
     /** Advances to the next change of a table row, and returns false at the end. */
     public boolean next() {
         while (nextIncludingIndexEntries()) {

@@ -14,6 +14,14 @@ public record StatementResult(long rowCount, byte[] packedRows) {
         return new StatementResult(rows.size(), output.toByteArray());
     }
 
+    public static long sumPackedBytes(List<StatementResult> results) {
+        long byteCount = 0;
+        for (int index = 0; index < results.size(); index++) {
+            byteCount += results.get(index).packedRows.length;
+        }
+        return byteCount;
+    }
+
     public List<@Nullable Object[]> decodeRowsLazily() {
         return PackedRows.decodeLazily(packedRows, RowCodec::decode);
     }

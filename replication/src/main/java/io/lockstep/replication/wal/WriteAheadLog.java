@@ -108,7 +108,7 @@ public final class WriteAheadLog {
             long exemptBytes = options.cacheBytes() / 2 / groups.size();
             groups.values().forEach(group -> group.shrinkCache(exemptBytes));
         }
-        if (runtime.largeArrays().getPool().hasWaiters()) {
+        if (runtime.largeArrays().getPool().isAwaited()) {
             groups.values().forEach(GroupLog::evictLargeEntries);
         }
     }

@@ -27,6 +27,7 @@ public final class MemoryPool {
     private final AtomicLong reservedBytes = new AtomicLong();
     private final @Nullable MemoryPool parent;
     private final List<MemoryPool> children = new CopyOnWriteArrayList<>();
+    private final List<MemoryPool> transientChildren = new CopyOnWriteArrayList<>();
 
     /** In arrival order, and guarded by itself. */
     private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
@@ -52,6 +53,31 @@ public final class MemoryPool {
         MemoryPool child = new MemoryPool(childName, childCapacityBytes, this);
         children.add(child);
         return child;
+    }
+
+    /**
+     * Like {@link #createChild}, for a pool whose holders release their memory without waiting for any pool. All children
+     * can therefore wait for it without deadlock; see {@link #wouldOvercommitParent}.
+     */
+    public MemoryPool createTransientChild(String childName, long childCapacityBytes) {
+        MemoryPool child = createChild(childName, childCapacityBytes);
+        transientChildren.add(child);
+        return child;
+    }
+
+    /**
+     * Returns whether {@code byteCount} must wait even in an empty pool: it is a large share of this pool, would take the
+     * parent beyond 1.5 times its capacity, and a transient pool is about to release a large amount.
+     */
+    public boolean wouldOvercommitParent(long byteCount) {
+        return parent != null
+                && isLargeShare(getReservedBytes() + byteCount)
+                && parent.getReservedBytes() + byteCount - parent.capacityBytes > parent.capacityBytes / 2
+                && parent.transientChildren.stream().anyMatch(pool -> pool.isLargeShare(pool.getReservedBytes()));
+    }
+
+    private boolean isLargeShare(long byteCount) {
+        return byteCount > capacityBytes / 8;
     }
 
     /** Exports the capacity, the reserved bytes and the number of waiting requests, and returns this pool. */
@@ -87,6 +113,23 @@ public final class MemoryPool {
     /** Returns whether a request is waiting, in which case holders that can spill or evict should do so. */
     public boolean hasWaiters() {
         return waiterCount > 0;
+    }
+
+    /** Like {@link #hasWaiters}, for a transient pool, for which requests of its siblings may wait too. */
+    public boolean isAwaited() {
+        return hasWaiters()
+                || (parent != null
+                        && isLargeShare(getReservedBytes())
+                        && parent.children.stream().anyMatch(MemoryPool::awaitsTransientPool));
+    }
+
+    private boolean awaitsTransientPool() {
+        if (waiterCount == 0) {
+            return false;
+        }
+        synchronized (waiters) {
+            return !waiters.isEmpty() && wouldOvercommitParent(waiters.getFirst().byteCount);
+        }
     }
 
     /** Returns an empty reservation. */
@@ -148,7 +191,10 @@ public final class MemoryPool {
             if (currentBytes > 0 && byteCount > capacityBytes - currentBytes) {
                 return false;
             }
-            if (parent != null && currentBytes > capacityBytes / 8 && byteCount > parent.getAvailableBytes()) {
+            if (parent != null && isLargeShare(currentBytes) && byteCount > parent.getAvailableBytes()) {
+                return false;
+            }
+            if (wouldOvercommitParent(byteCount)) {
                 return false;
             }
             if (reservedBytes.compareAndSet(currentBytes, currentBytes + byteCount)) {

@@ -30,6 +30,24 @@ class MemoryPoolTest {
     }
 
     @Test
+    void emptyChildOfAnOvercommittedPoolWaitsOnlyForTransientMemory() {
+        MemoryPool held = pool.createChild("held", 80);
+        MemoryPool arrays = pool.createTransientChild("arrays", 80);
+        MemoryPool work = pool.createChild("work", 80);
+        held.forceReserve(200);
+        assertThat(arrays.tryReserve(60)).isTrue();
+        assertThat(work.tryReserve(10)).isTrue();
+        work.release(10);
+
+        var _ = work.reserveWhenAvailable(60, tasks::add, granted::add);
+        assertThat(listGrantedBytes()).isEmpty();
+        assertThat(arrays.isAwaited()).isTrue();
+
+        arrays.release(60);
+        assertThat(listGrantedBytes()).containsExactly(60L);
+    }
+
+    @Test
     void smallRequestsDoNotOvertakeAWaitingOne() {
         pool.forceReserve(60);
         requestBytes(90);

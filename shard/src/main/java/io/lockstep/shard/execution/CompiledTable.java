@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 
 /** A table's definition in the form that statements use. Immutable once {@link #compileAll} returns. */
 final class CompiledTable {
+    /** The stored bytes, and their text in UTF-16. */
+    private static final long HEAP_BYTES_PER_ROW_BYTE = 3;
+
     /** A foreign key from {@code columns} of {@code child} to the primary key of {@code parent}. */
     record Reference(ForeignKey definition, CompiledTable child, int[] columns, CompiledTable parent) {
         boolean isLocal() {
@@ -87,6 +90,17 @@ final class CompiledTable {
 
     byte[] createStorageKey(int shardId, byte[] primaryKeyPrefix) {
         return StorageKeys.forRow(shardId, definition.storageId(), primaryKeyPrefix);
+    }
+
+    /** Reverses {@link TableRow#compact}. */
+    TableRow expandRow(TableRow row, StatementContext context) {
+        return row.isCompact() ? decodeRow(row.key(), row.encoded(), context) : row;
+    }
+
+    /** Decodes a row within the memory allowance of the statement. */
+    TableRow decodeRow(ByteKey key, byte[] encoded, StatementContext context) {
+        context.execution().checkBufferBytes(HEAP_BYTES_PER_ROW_BYTE * encoded.length);
+        return decodeRow(key, encoded);
     }
 
     TableRow decodeRow(ByteKey key, byte[] encoded) {

@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
 public final class Execution implements RowTask {
     private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
 
-    /** A result is encoded in a growing buffer, and then copied. */
+    /** Smaller buffers are bounded by the number of threads, because they live only during a run. */
+    private static final long MAX_UNCOUNTED_BUFFER_BYTES = 3 << 20;
+
+    /** A result is encoded in chunks, and then copied. */
     private static final int HEAP_BYTES_PER_RESULT_BYTE = 2;
 
     private final int shardId;
@@ -41,6 +44,8 @@ public final class Execution implements RowTask {
     private @Nullable SqlError error;
     private long resultBytes;
     private long memoryAllowanceBytes = Long.MAX_VALUE;
+    private boolean countsBuffers;
+    private long requiredBytes;
     private boolean isFinished;
 
     public Execution(
@@ -61,9 +66,19 @@ public final class Execution implements RowTask {
         this.firstStatementIndex = writeSet.statementCount();
     }
 
-    /** Limits the heap for the whole write set and the results in later runs. */
-    public void setMemoryAllowance(long byteCount) {
+    /** Limits the heap in later runs, for the whole write set, the results and, if {@code includesBuffers}, the rows read. */
+    public void setMemoryAllowance(long byteCount, boolean includesBuffers) {
         memoryAllowanceBytes = byteCount;
+        countsBuffers = includesBuffers;
+    }
+
+    /** Returns a lower bound for the allowance with which a run can finish. */
+    public long getRequiredBytes() {
+        return requiredBytes;
+    }
+
+    public long getResultBytes() {
+        return resultBytes;
     }
 
     /** Returns whether a run has returned true. */
@@ -150,7 +165,20 @@ public final class Execution implements RowTask {
     void addResultBytes(int byteCount) {
         resultBytes += byteCount;
         SizeLimit.RESULT.check(resultBytes);
-        if (HEAP_BYTES_PER_RESULT_BYTE * resultBytes + writeSet.estimateHeapBytes() > memoryAllowanceBytes) {
+        checkAllowance(0);
+    }
+
+    /** Throws {@link WouldBlockException} unless the allowance has room for {@code byteCount} of rows that a statement holds. */
+    void checkBufferBytes(long byteCount) {
+        if (byteCount > MAX_UNCOUNTED_BUFFER_BYTES && countsBuffers) {
+            checkAllowance(byteCount);
+        }
+    }
+
+    private void checkAllowance(long bufferBytes) {
+        long heapBytes = bufferBytes + HEAP_BYTES_PER_RESULT_BYTE * resultBytes + writeSet.estimateHeapBytes();
+        if (heapBytes > memoryAllowanceBytes) {
+            requiredBytes = heapBytes;
             throw new WouldBlockException();
         }
     }

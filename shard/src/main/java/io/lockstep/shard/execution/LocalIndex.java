@@ -5,15 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.state.KeyValue;
 import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +49,19 @@ final class LocalIndex {
 
     void buildIfMissing(StatementContext context) {
         if (!isBuilt(context)) {
-            Map<ByteKey, byte[]> entries = new LinkedHashMap<>();
+            Queue<KeyValue> entries = new ArrayDeque<>();
+            long[] entryBytes = {0};
             RowFinder.scanPrefix(table, context, context.shardKey(), row -> {
                 ByteKey key = createEntryKey(context, row);
-                SizeLimit.TRANSACTION.check((long) entries.size() * key.bytes().length);
-                return entries.put(key, row.copyPrimaryKey()) == null;
+                byte[] primaryKey = row.copyPrimaryKey();
+                entryBytes[0] += WriteSet.computeSizeBytes(key, null, primaryKey);
+                SizeLimit.TRANSACTION.check(entryBytes[0]);
+                context.execution().checkBufferBytes(entryBytes[0]);
+                return entries.add(new KeyValue(key.bytes(), primaryKey));
             });
-            entries.forEach((key, primaryKey) -> context.execution().writeSet().put(key, null, primaryKey));
+            for (KeyValue entry = entries.poll(); entry != null; entry = entries.poll()) {
+                context.execution().writeSet().put(new ByteKey(entry.key()), null, entry.value());
+            }
         }
     }
 

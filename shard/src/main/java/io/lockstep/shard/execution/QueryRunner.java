@@ -11,6 +11,7 @@ import io.lockstep.sql.plan.SortKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a SELECT of one table under one shard key value. */
 final class QueryRunner implements CompiledPlan.Runner {
+    private static final int SORT_ENTRY_BYTES = 80;
+
+    private final CompiledTable table;
     private final RowFinder finder;
     private final List<SortKey> order;
     private final @Nullable Evaluator limit;
@@ -25,6 +29,7 @@ final class QueryRunner implements CompiledPlan.Runner {
     private final Evaluator[] outputs;
 
     QueryRunner(CompiledTable table, ScanQuery query) {
+        this.table = table;
         this.finder = new RowFinder(table, query.filter(), query.order());
         this.order = query.order();
         this.limit = query.limit() == null ? null : ExpressionCompiler.compile(query.limit());
@@ -56,18 +61,24 @@ final class QueryRunner implements CompiledPlan.Runner {
             return;
         }
         NavigableMap<byte[], TableRow> sorted = new TreeMap<>(Arrays::compareUnsigned);
-        long[] sortedBytes = {0};
+        long[] rowBytes = {0};
+        long[] sortKeyBytes = {0};
         finder.find(context, row -> {
-            sorted.put(encodeSortKey(row), row);
-            sortedBytes[0] += row.estimateBytes();
+            byte[] sortKey = encodeSortKey(row);
+            rowBytes[0] += row.estimateBytes();
+            sortKeyBytes[0] += SORT_ENTRY_BYTES + sortKey.length;
+            sorted.put(sortKey, row.compact(rowBytes[0]));
             if (sorted.size() > neededRowCount) {
-                sortedBytes[0] -= sorted.pollLastEntry().getValue().estimateBytes();
+                Map.Entry<byte[], TableRow> last = sorted.pollLastEntry();
+                rowBytes[0] -= last.getValue().estimateBytes();
+                sortKeyBytes[0] -= SORT_ENTRY_BYTES + last.getKey().length;
             }
-            SizeLimit.RESULT.check(sortedBytes[0]);
+            SizeLimit.RESULT.check(rowBytes[0]);
+            context.execution().checkBufferBytes(rowBytes[0] + sortKeyBytes[0]);
             return true;
         });
-        for (TableRow row : sorted.values()) {
-            if (!visitor.test(row)) {
+        while (!sorted.isEmpty()) {
+            if (!visitor.test(table.expandRow(sorted.pollFirstEntry().getValue(), context))) {
                 return;
             }
         }

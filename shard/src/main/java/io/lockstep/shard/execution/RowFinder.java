@@ -51,9 +51,9 @@ final class RowFinder {
     }
 
     List<TableRow> findAll(StatementContext context) {
-        RowCollector found = new RowCollector();
+        RowCollector found = new RowCollector(context.execution());
         find(context, found::add);
-        return found.rows();
+        return found.listRows(table, context);
     }
 
     /** Visits the rows until {@code visitor}, which must not write, returns false. */
@@ -94,7 +94,7 @@ final class RowFinder {
     static @Nullable TableRow getRow(CompiledTable table, StatementContext context, byte[] primaryKey) {
         ByteKey key = new ByteKey(table.createStorageKey(context.shardId(), primaryKey));
         byte[] encoded = context.rows().get(key);
-        return encoded == null ? null : table.decodeRow(key, encoded);
+        return encoded == null ? null : table.decodeRow(key, encoded, context);
     }
 
     static void scanPrefix(
@@ -114,6 +114,6 @@ final class RowFinder {
                         table.createStorageKey(context.shardId(), from),
                         table.createStorageKey(context.shardId(), to),
                         reverse,
-                        (key, value) -> visitor.test(table.decodeRow(new ByteKey(key), value)));
+                        (key, value) -> visitor.test(table.decodeRow(new ByteKey(key), value, context)));
     }
 }

@@ -181,13 +181,13 @@ final class RowWriter {
                 parentValues, mismatch < 0 ? parentColumns : Arrays.copyOf(parentColumns, mismatch));
         byte[] parentKey = KeyCodec.encodeColumns(parentValues, parentColumns);
         context.setShardKey(KeyCodec.encodeValue(parentValues[parentColumns[0]]));
-        RowCollector children = new RowCollector();
+        RowCollector children = new RowCollector(context.execution());
         RowFinder.scanPrefix(reference.child(), context, prefix, row -> {
             if (Arrays.equals(KeyCodec.encodeColumns(row.values(), reference.columns()), parentKey)) {
                 children.add(row);
             }
-            return children.rows().size() < maxRowCount;
+            return children.getRowCount() < maxRowCount;
         });
-        return children.rows();
+        return children.listRows(reference.child(), context);
     }
 }

@@ -1,5 +1,6 @@
 package io.lockstep.shard.execution;
 
+import com.google.common.primitives.Bytes;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
@@ -9,8 +10,10 @@ import io.lockstep.sql.plan.ImmutableKey;
 import io.lockstep.storage.PackedRows;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class StatementContext implements EvaluationContext {
     private static final byte[] NO_BYTES = {};
 
+    /** One growing buffer would need up to four times the size of a large result. */
+    private static final int RESULT_CHUNK_BYTES = 128 << 10;
+
     private final Execution execution;
     private final RowReader rows;
     private @Nullable Object[] parameters = {};
     private byte[] shardKey = NO_BYTES;
     private @Nullable ByteWriter resultRows;
+    private @Nullable List<byte[]> resultChunks;
     private long rowCount;
 
     StatementContext(Execution execution, RowReader rows) {
@@ -81,10 +88,21 @@ final class StatementContext implements EvaluationContext {
         int previousSize = resultRows.size();
         PackedRows.append(resultRows, Evaluator.evaluateAll(outputs, row, this));
         execution.addResultBytes(resultRows.size() - previousSize);
+        if (resultRows.size() >= RESULT_CHUNK_BYTES) {
+            if (resultChunks == null) {
+                resultChunks = new ArrayList<>();
+            }
+            resultChunks.add(resultRows.takeBytes());
+        }
     }
 
     StatementResult toResult() {
-        return new StatementResult(rowCount, resultRows == null ? NO_BYTES : resultRows.toByteArray());
+        byte[] lastChunk = resultRows == null ? NO_BYTES : resultRows.toByteArray();
+        if (resultChunks == null) {
+            return new StatementResult(rowCount, lastChunk);
+        }
+        resultChunks.add(lastChunk);
+        return new StatementResult(rowCount, Bytes.concat(resultChunks.toArray(byte[][]::new)));
     }
 
     @Override

@@ -129,7 +129,7 @@ final class WriteRunner implements CompiledPlan.Runner {
                 ? context.rows().get(proposed.key())
                 : null;
         if (encoded != null) {
-            return table.decodeRow(proposed.key(), encoded);
+            return table.decodeRow(proposed.key(), encoded, context);
         }
         for (LocalIndex index : table.localIndexes()) {
             if (anyConstraint || arbiterId == index.definition().id()) {

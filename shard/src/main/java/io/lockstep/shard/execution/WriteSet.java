@@ -24,17 +24,28 @@ public final class WriteSet {
 
     private static final int CHANGE_OVERHEAD_BYTES = 32;
 
-    /** The objects for one change here, among the leader's recent writes, and in the store's batch. */
-    private static final int CHANGE_HEAP_BYTES = 250;
+    /** What the objects for one change need beyond {@link #CHANGE_OVERHEAD_BYTES}. */
+    private static final int CHANGE_HEAP_BYTES = 96;
 
     /**
      * The net change of one key. A null image means that the key is absent.
      *
      * @param undoIndex the position of the key's last write in the undo log
+     * @param previous the change that undoing the last write restores
+     * @param previousSizeBytes the size of the write set before that write
      */
-    public record Change(ByteKey key, byte @Nullable [] before, byte @Nullable [] after, int undoIndex) {}
-
-    private record Undo(ByteKey key, @Nullable Change previous, long previousSizeBytes) {}
+    public record Change(
+            ByteKey key,
+            byte @Nullable [] before,
+            byte @Nullable [] after,
+            int undoIndex,
+            @Nullable Change previous,
+            int previousSizeBytes) {
+        /** Returns whether the images differ. Only then does the log entry include this change. */
+        public boolean isEffective() {
+            return !Arrays.equals(before, after);
+        }
+    }
 
     /**
      * A part of a SQL statement that the next part continues. For undo, each part counts as a statement.
@@ -44,7 +55,7 @@ public final class WriteSet {
     private record StatementPart(int statementIndex, int undoStart, RowWriter.DeferredActions deferredActions) {}
 
     private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
-    private final List<Undo> undoLog = new ArrayList<>();
+    private final List<Change> undoLog = new ArrayList<>();
     /** The size of {@link #undoLog} at the start of each statement. */
     private final IntArrayList statementStarts = new IntArrayList();
 
@@ -146,7 +157,7 @@ public final class WriteSet {
             return;
         }
         while (undoLog.size() > statementStarts.getInt(keptStatementCount)) {
-            Undo undo = undoLog.removeLast();
+            Change undo = undoLog.removeLast();
             sizeBytes = undo.previousSizeBytes();
             changes.compute(undo.key().bytes(), (_, _) -> undo.previous());
         }
@@ -158,16 +169,24 @@ public final class WriteSet {
 
     /** Replaces {@code current}, which the transaction has just read under {@code key}, by {@code value}. */
     void put(ByteKey key, byte @Nullable [] current, byte @Nullable [] value) {
-        Change previous = changes.put(key.bytes(), new Change(key, current, value, undoLog.size()));
+        int previousSizeBytes = Math.toIntExact(sizeBytes);
+        Change change = new Change(key, current, value, undoLog.size(), null, previousSizeBytes);
+        Change previous = changes.put(key.bytes(), change);
         if (previous != null) {
-            changes.put(key.bytes(), new Change(key, previous.before(), value, undoLog.size()));
+            change = new Change(key, previous.before(), value, undoLog.size(), previous, previousSizeBytes);
+            changes.put(key.bytes(), change);
         }
-        undoLog.add(new Undo(key, previous, sizeBytes));
-        sizeBytes += CHANGE_OVERHEAD_BYTES + key.bytes().length + getLength(current) + getLength(value);
+        undoLog.add(change);
+        sizeBytes += computeSizeBytes(key, current, value);
         SizeLimit.TRANSACTION.check(sizeBytes);
         if (estimateHeapBytes() > heapAllowanceBytes) {
             throw new WouldBlockException();
         }
+    }
+
+    /** Returns what one write counts against {@link #MAX_BYTES}. */
+    static int computeSizeBytes(ByteKey key, byte @Nullable [] current, byte @Nullable [] value) {
+        return CHANGE_OVERHEAD_BYTES + key.bytes().length + getLength(current) + getLength(value);
     }
 
     private static int getLength(byte @Nullable [] image) {
@@ -205,7 +224,7 @@ public final class WriteSet {
         EntryFormat.writeTransactionHeader(output, requestRecord);
         for (Change change : changes.values()) {
             byte[] key = change.key().bytes();
-            if (!Arrays.equals(change.before(), change.after())) {
+            if (change.isEffective()) {
                 EntryFormat.writeChange(
                         output,
                         StorageKeys.getStorageId(key),
@@ -224,7 +243,7 @@ public final class WriteSet {
         int byteCount = EntryFormat.computeHeaderBytes(requestRecord);
         for (Change change : changes.values()) {
             byte[] key = change.key().bytes();
-            if (!Arrays.equals(change.before(), change.after())) {
+            if (change.isEffective()) {
                 byteCount += EntryFormat.computeChangeBytes(
                         StorageKeys.getStorageId(key),
                         key.length - StorageKeys.TABLE_PREFIX_BYTES,

@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.shard.execution.Execution;
 import io.lockstep.shard.execution.WriteSet;
@@ -9,11 +10,12 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Finishes an {@link Execution} that needs more memory than its request suggested. Its size is not known in advance, so
- * it runs again from the start, first with a moderate reservation and then with one for the largest transaction.
+ * it runs again from the start, with growing reservations and finally with one for the largest transaction.
  */
 final class LargeExecution {
     private static final long MIN_ALLOWANCE_BYTES = 256 << 10;
     private static final long MODERATE_BYTES = 4 << 20;
+    private static final int RESERVATION_GROWTH_FACTOR = 4;
 
     /** For rows of a few bytes, which a bulk write sends. */
     private static final int MAX_HEAP_BYTES_PER_REQUEST_BYTE = 32;
@@ -57,30 +59,43 @@ final class LargeExecution {
     }
 
     void start() {
-        // The rest of the pool is for moderate write sets, which would otherwise starve a large one.
-        long largestBytes = services.writeSets.getCapacityBytes() * 2 / 3;
         if (execution.isFinished()) {
             var _ = services.writeSets.reserveWhenAvailable(
-                    Math.min(writeSet.estimateHeapBytes(), largestBytes), services.loop, this::reserveEntry);
-            return;
+                    Math.min(writeSet.estimateHeapBytes(), getMaxReservedBytes()), services.loop, this::reserveOutput);
+        } else {
+            runWithAtLeast(2 * MODERATE_BYTES);
         }
-
-        runAgain(
-                2 * MODERATE_BYTES,
-                writeSet.estimateHeapBytes() + 2 * MODERATE_BYTES,
-                () -> runAgain(largestBytes, Long.MAX_VALUE, this::failStatement));
     }
 
-    private void runAgain(long reservedBytes, long allowanceBytes, Runnable onExceeded) {
+    /** The rest of the pool is for moderate write sets, which would otherwise starve a large one. */
+    private long getMaxReservedBytes() {
+        return services.writeSets.getCapacityBytes() * 2 / 3;
+    }
+
+    private void runWithAtLeast(long reservedBytes) {
+        long allowanceBytes = writeSet.estimateHeapBytes() + reservedBytes;
+        Runnable runWithMore = () -> runWithAtLeast(RESERVATION_GROWTH_FACTOR * reservedBytes);
+        if (reservedBytes >= getMaxReservedBytes() || allowanceBytes >= services.getMaxWriteSetHeapBytes()) {
+            // Only one such run fits in the pool, and the size limits bound its buffers.
+            execution.setMemoryAllowance(services.getMaxWriteSetHeapBytes(), /* includesBuffers= */ false);
+            runAgain(getMaxReservedBytes(), this::failStatement);
+        } else if (allowanceBytes < execution.getRequiredBytes()) {
+            runWithMore.run();
+        } else {
+            execution.setMemoryAllowance(allowanceBytes, /* includesBuffers= */ true);
+            runAgain(reservedBytes, runWithMore);
+        }
+    }
+
+    private void runAgain(long reservedBytes, Runnable onExceeded) {
         var _ = services.writeSets.reserveWhenAvailable(reservedBytes, services.loop, memory -> {
             if (isAborted.getAsBoolean()) {
                 memory.release();
                 return;
             }
-            execution.setMemoryAllowance(Math.min(allowanceBytes, services.getMaxWriteSetHeapBytes()));
             log.readOffLoop(request, execution, () -> {
                 if (execution.isFinished()) {
-                    reserveEntry(memory);
+                    reserveOutput(memory);
                 } else {
                     memory.release();
                     onExceeded.run();
@@ -89,21 +104,25 @@ final class LargeExecution {
         });
     }
 
-    /** Waits until the node can hold the log entry too. The log then counts both for itself. */
-    private void reserveEntry(MemoryReservation writeSetMemory) {
-        writeSetMemory.forceResize(writeSet.estimateHeapBytes());
-        if (!commits) {
+    /** Waits until the node can hold the results and the log entry too. The log then counts everything for itself. */
+    private void reserveOutput(MemoryReservation executionMemory) {
+        long resultBytes = execution.getResultBytes();
+        long outputBytes = resultBytes + (commits ? writeSet.sizeBytes() : 0);
+        executionMemory.forceResize(writeSet.estimateHeapBytes() + resultBytes);
+        if (outputBytes < LargeArrays.MIN_BYTES) {
             finish();
-            writeSetMemory.release();
+            executionMemory.release();
             return;
         }
         var _ = services.store
                 .largeArrays()
                 .getPool()
-                .reserveWhenAvailable(writeSet.sizeBytes(), services.loop, entryMemory -> {
+                .reserveWhenAvailable(outputBytes, services.loop, outputMemory -> {
                     finish();
-                    entryMemory.release();
-                    writeSetMemory.release();
+                    outputMemory.release();
+                    // A commit may need the pool for large arrays, so results must not await it there.
+                    executionMemory.forceResize(resultBytes);
+                    log.holdUntilAnswered(request, executionMemory);
                 });
     }
 

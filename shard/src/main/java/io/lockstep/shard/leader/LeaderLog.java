@@ -3,6 +3,7 @@ package io.lockstep.shard.leader;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.shard.execution.RowTask;
@@ -11,6 +12,8 @@ import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.storage.StorageException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongConsumer;
 
@@ -34,6 +37,7 @@ final class LeaderLog {
     private final Queue<Waiter> commitWaiters = new ArrayDeque<>();
     private final Queue<Waiter> readWaiters = new ArrayDeque<>();
     private final Queue<LargeProposal> largeProposals = new ArrayDeque<>();
+    private final Map<ActiveRequest, MemoryReservation> resultMemory = new LinkedHashMap<>();
     private long catalogVersion;
     private boolean closed;
 
@@ -67,9 +71,8 @@ final class LeaderLog {
     void propose(WriteSet writeSet, RequestRecord request, LongConsumer onCommitted) {
         byte[] payload = writeSet.encodeEntry(request);
         long index = group.propose(payload).index();
-        rows.addProposal(index, writeSet);
+        rows.addProposal(index, writeSet, payload);
         if (writeSet.sizeBytes() >= MIN_LARGE_PROPOSAL_BYTES) {
-            rows.shareWideRows(index, payload);
             services.writeSets.forceReserve(writeSet.estimateHeapBytes());
             largeProposals.add(new LargeProposal(index, writeSet.estimateHeapBytes()));
             // Otherwise onCommitted would keep the rows reachable beside their copy in the entry.
@@ -126,6 +129,22 @@ final class LeaderLog {
                 onFinished.run();
             });
         });
+    }
+
+    /** Takes ownership of {@code memory}, which counts the results of {@code request}. */
+    void holdUntilAnswered(ActiveRequest request, MemoryReservation memory) {
+        if (closed || !request.admitted) {
+            memory.release();
+        } else {
+            resultMemory.put(request, memory);
+        }
+    }
+
+    void onAnswered(ActiveRequest request) {
+        MemoryReservation memory = resultMemory.isEmpty() ? null : resultMemory.remove(request);
+        if (memory != null) {
+            memory.release();
+        }
     }
 
     CostlyRequests costlyRequests() {
@@ -194,5 +213,7 @@ final class LeaderLog {
         costlyRequests.close();
         largeProposals.forEach(proposal -> services.writeSets.release(proposal.heapBytes()));
         largeProposals.clear();
+        resultMemory.values().forEach(MemoryReservation::release);
+        resultMemory.clear();
     }
 }

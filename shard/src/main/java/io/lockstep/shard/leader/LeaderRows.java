@@ -22,6 +22,9 @@ final class LeaderRows implements RowReader {
     private static final int MOVED_ROWS_PER_CHANGE = 4;
     private static final int MOVED_ROWS_PER_TASK = 512;
 
+    /** Larger than the batches of a bulk write, whose look-ups are faster in a map. */
+    private static final int MIN_INDEXED_ENTRY_BYTES = 2 << 20;
+
     private final int shardId;
     private final StateStore store;
     private final ReadBudget budget;
@@ -79,6 +82,10 @@ final class LeaderRows implements RowReader {
         this.maxCacheBytes = services::getCacheBytesPerLeader;
         this.keyFilters = new TableKeyFilters(state.shardId(), services, this::freeze);
         for (LogEntry entry : state.listUnwrittenEntries()) {
+            if (entry.payload().length >= MIN_INDEXED_ENTRY_BYTES) {
+                recentWrites.addLargeEntry(new IndexedEntry(shardId, entry.index(), entry.payload()));
+                continue;
+            }
             RowChangeCursor change = new RowChangeCursor(entry.payload());
             while (change.nextIncludingIndexEntries()) {
                 recentWrites.put(
@@ -131,9 +138,16 @@ final class LeaderRows implements RowReader {
         return version == null ? defaultIndex : version.index();
     }
 
-    void addProposal(long index, WriteSet writeSet) {
+    /** Adds the changes of {@code writeSet}, whose log entry is {@code payload}. */
+    void addProposal(long index, WriteSet writeSet, byte[] payload) {
+        boolean isIndexed = payload.length >= MIN_INDEXED_ENTRY_BYTES;
+        if (isIndexed) {
+            recentWrites.addLargeEntry(new IndexedEntry(shardId, index, payload));
+        }
         for (WriteSet.Change change : writeSet.listChanges()) {
-            recentWrites.put(change.key(), new Version(index, change.after(), change.before() != null));
+            if (!isIndexed) {
+                recentWrites.put(change.key(), new Version(index, change.after(), change.before() != null));
+            }
             if (change.before() == null
                     && !StorageKeys.isIndexEntry(change.key().bytes())) {
                 keyFilters.onInserted(change.key());
@@ -146,13 +160,16 @@ final class LeaderRows implements RowReader {
                 cacheBytes -= computeWeight(change.key(), cached);
             }
         }
+        if (!isIndexed && payload.length >= LargeArrays.MIN_BYTES) {
+            shareWideRows(index, payload);
+        }
         // Moving the rows of all shards when the store has written them would stall the loop for tens of milliseconds.
         moveWrittenRowsToCache(MOVED_ROWS_PER_CHANGE * writeSet.listChanges().size());
         proposedSinceTick = true;
     }
 
     /** Frees the wide rows of the last proposal, which its {@code payload} holds too. */
-    void shareWideRows(long index, byte[] payload) {
+    private void shareWideRows(long index, byte[] payload) {
         for (RowChangeCursor change = new RowChangeCursor(payload); change.next(); ) {
             if (change.afterLength() >= LargeArrays.MIN_BYTES) {
                 recentWrites.put(new ByteKey(StorageKeys.forChange(shardId, change)), Version.ofChange(index, change));

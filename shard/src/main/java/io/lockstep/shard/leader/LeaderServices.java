@@ -7,7 +7,6 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.MemoryPool;
-import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.ShardStore;
 import io.micrometer.core.instrument.Counter;
 import java.util.random.RandomGenerator;
@@ -24,9 +23,8 @@ public final class LeaderServices {
     final ClusterView cluster;
     final ShardStore store;
 
-    /** The node's memory for large write sets, from their execution until the store has them. */
     final MemoryPool writeSets;
-
+    final MemoryPool openTransactions;
     final ReadBudget readBudget;
     final PlanCache plans;
     final ReferenceChecker references;
@@ -36,7 +34,6 @@ public final class LeaderServices {
     int leaderCount;
     int offLoopRequestCount;
     long activeRequestBytes;
-    long openTransactionBytes;
 
     private final ReplicationHost replication;
     private final long memoryBytes;
@@ -48,14 +45,15 @@ public final class LeaderServices {
             ClusterView cluster,
             ShardStore store,
             ReplicationHost replication,
-            MemoryPool writeSets,
+            LeaderMemory pools,
             long memoryBytes) {
         this.loop = endpoint.loop();
         this.secretRandom = runtime.secretRandom();
         this.endpoint = endpoint;
         this.cluster = cluster;
         this.store = store;
-        this.writeSets = writeSets;
+        this.writeSets = pools.writeSets();
+        this.openTransactions = pools.openTransactions();
         this.replication = replication;
         this.memoryBytes = memoryBytes;
         this.plans = new PlanCache(Math.clamp(memoryBytes / 8, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
@@ -70,11 +68,6 @@ public final class LeaderServices {
     /** Returns the limit for one leader's row cache, and separately for its key filters. */
     long getCacheBytesPerLeader() {
         return memoryBytes / 4 / Math.max(1, leaderCount);
-    }
-
-    /** Returns the limit for the write sets of all interactive transactions, which admits one of the largest size. */
-    long getMaxOpenTransactionBytes() {
-        return Math.max(WriteSet.MAX_BYTES, memoryBytes / 4);
     }
 
     /** Returns the limit for one write set with its results. Alone, it may exceed the pool. */

@@ -8,7 +8,9 @@ import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.StateReader;
 import io.lockstep.storage.StateReader.EntryVisitor;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -43,27 +45,42 @@ final class RecentWrites {
 
     /** In log order. */
     private final Object2ObjectLinkedOpenHashMap<ByteKey, Version> versions;
-    /** The same versions in key order, maintained only once a scan has needed them. */
+    /** In log order. For a key that both have, {@link #versions} is newer. */
+    private final List<IndexedEntry> largeEntries;
+
+    /** {@link #versions} in key order, maintained only once a scan has needed them. */
     private @Nullable NavigableMap<byte[], Version> sortedVersions;
 
     /** No version has a lower index. */
     private long oldestIndex;
 
     RecentWrites() {
-        this(new Object2ObjectLinkedOpenHashMap<>(2048));
+        this(new Object2ObjectLinkedOpenHashMap<>(2048), new ArrayList<>());
     }
 
-    private RecentWrites(Object2ObjectLinkedOpenHashMap<ByteKey, Version> versions) {
+    private RecentWrites(Object2ObjectLinkedOpenHashMap<ByteKey, Version> versions, List<IndexedEntry> largeEntries) {
+        this.largeEntries = largeEntries;
         this.versions = versions;
     }
 
     RecentWrites copy() {
-        return new RecentWrites(versions.clone());
+        return new RecentWrites(versions.clone(), new ArrayList<>(largeEntries));
     }
 
     @Nullable
     Version get(ByteKey key) {
-        return versions.get(key);
+        Version version = versions.get(key);
+        for (int position = largeEntries.size() - 1; version == null && position >= 0; position--) {
+            version = largeEntries.get(position).get(key.bytes());
+        }
+        return version;
+    }
+
+    /** Adds the changes of {@code entry}, which follows all others in the log. */
+    void addLargeEntry(IndexedEntry entry) {
+        versions.keySet().removeIf(key -> entry.get(key.bytes()) != null);
+        discardKeyOrder();
+        largeEntries.add(entry);
     }
 
     void put(ByteKey key, Version version) {
@@ -75,6 +92,9 @@ final class RecentWrites {
 
     /** Removes up to {@code maxCount} of the versions up to {@code index}, oldest first. Returns whether none remains. */
     boolean removeThrough(long index, int maxCount, BiConsumer<ByteKey, Version> onRemoved) {
+        while (!largeEntries.isEmpty() && largeEntries.getFirst().index() <= index) {
+            largeEntries.removeFirst();
+        }
         for (int count = 0; count < maxCount && oldestIndex <= index && !versions.isEmpty(); count++) {
             ByteKey key = versions.firstKey();
             oldestIndex = requireNonNull(versions.get(key)).index();
@@ -99,6 +119,10 @@ final class RecentWrites {
             versions.forEach((key, version) -> sorted.put(key.bytes(), version));
             sortedVersions = sorted;
         }
-        OverlayScan.run(store::scan, sortedVersions, Version::value, from, to, reverse, visitor);
+        OverlayScan.Base base = store::scan;
+        for (int position = 0; position < largeEntries.size(); position++) {
+            base = largeEntries.get(position).applyTo(base);
+        }
+        OverlayScan.run(base, sortedVersions, Version::value, from, to, reverse, visitor);
     }
 }

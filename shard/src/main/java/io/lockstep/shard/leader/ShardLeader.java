@@ -228,6 +228,7 @@ public final class ShardLeader {
         log.costlyRequests().cancel(request);
         request.rememberResult(result);
         services.endpoint.send(request.sender, new ShardMessage.Response(term, request.message.sequence(), result));
+        log.onAnswered(request);
     }
 
     public void advanceCatalog(long version) {

@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -181,10 +182,13 @@ final class TransactionManager {
 
     /** Accounts for the write set of a transaction that stays open, or returns false if the node cannot hold it. */
     boolean reserveMemory(Transaction transaction) {
-        long byteCount = transaction.writeSet.sizeBytes();
-        boolean hasCapacity = byteCount <= Math.max(SMALL_TRANSACTION_BYTES, transaction.reservedBytes)
-                || services.openTransactionBytes + byteCount - transaction.reservedBytes
-                        <= services.getMaxOpenTransactionBytes();
+        MemoryPool pool = services.openTransactions;
+        long byteCount = transaction.writeSet.estimateHeapBytes();
+        long otherBytes = pool.getReservedBytes() - transaction.reservedBytes;
+        // A transaction of the largest size may exceed the pool, and small ones must not prevent that.
+        boolean hasCapacity = transaction.writeSet.sizeBytes() <= SMALL_TRANSACTION_BYTES
+                || byteCount - transaction.reservedBytes <= pool.getAvailableBytes()
+                || otherBytes <= pool.getCapacityBytes() / 8;
         if (hasCapacity) {
             setReservedBytes(transaction, byteCount);
         }
@@ -192,7 +196,11 @@ final class TransactionManager {
     }
 
     private void setReservedBytes(Transaction transaction, long byteCount) {
-        services.openTransactionBytes += byteCount - transaction.reservedBytes;
+        if (byteCount > transaction.reservedBytes) {
+            services.openTransactions.forceReserve(byteCount - transaction.reservedBytes);
+        } else if (byteCount < transaction.reservedBytes) {
+            services.openTransactions.release(transaction.reservedBytes - byteCount);
+        }
         transaction.reservedBytes = byteCount;
     }
 }

@@ -121,9 +121,11 @@ final class TransactionStep {
                 context.services.loop.random().nextLong(),
                 context.services.secretRandom);
         if (areValid(plans)) {
-            execution.setMemoryAllowance(Math.min(
-                    context.services.getMaxWriteSetHeapBytes(),
-                    transaction.writeSet.estimateHeapBytes() + LargeExecution.computeUnreservedBytes(request)));
+            execution.setMemoryAllowance(
+                    Math.min(
+                            context.services.getMaxWriteSetHeapBytes(),
+                            transaction.writeSet.estimateHeapBytes() + LargeExecution.computeUnreservedBytes(request)),
+                    /* includesBuffers= */ true);
             context.log.read(
                     request,
                     request.isLarge() || transaction.writeSet.hasOpenStatement(),

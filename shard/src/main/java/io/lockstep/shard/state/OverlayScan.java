@@ -6,6 +6,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import io.lockstep.storage.StateReader.EntryVisitor;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,9 @@ public final class OverlayScan<T> implements EntryVisitor {
     private final EntryVisitor visitor;
     private boolean stopped;
 
-    private OverlayScan(NavigableMap<byte[], T> changes, ValueGetter<T> getter, boolean reverse, EntryVisitor visitor) {
-        this.changes = Iterators.peekingIterator(
-                (reverse ? changes.descendingMap() : changes).entrySet().iterator());
+    private OverlayScan(
+            Iterator<Map.Entry<byte[], T>> changes, ValueGetter<T> getter, boolean reverse, EntryVisitor visitor) {
+        this.changes = Iterators.peekingIterator(changes);
         this.getter = getter;
         this.direction = reverse ? -1 : 1;
         this.visitor = visitor;
@@ -44,10 +45,29 @@ public final class OverlayScan<T> implements EntryVisitor {
             byte[] to,
             boolean reverse,
             EntryVisitor visitor) {
-        if (Arrays.compareUnsigned(from, to) >= 0) {
-            return;
+        if (Arrays.compareUnsigned(from, to) < 0) {
+            NavigableMap<byte[], T> range = changes.subMap(from, true, to, false);
+            run(
+                    base,
+                    (reverse ? range.descendingMap() : range).entrySet().iterator(),
+                    getter,
+                    from,
+                    to,
+                    reverse,
+                    visitor);
         }
-        OverlayScan<T> scan = new OverlayScan<>(changes.subMap(from, true, to, false), getter, reverse, visitor);
+    }
+
+    /** Merges {@code changes}, which are within the range and in the order of the scan. */
+    public static <T> void run(
+            Base base,
+            Iterator<Map.Entry<byte[], T>> changes,
+            ValueGetter<T> getter,
+            byte[] from,
+            byte[] to,
+            boolean reverse,
+            EntryVisitor visitor) {
+        OverlayScan<T> scan = new OverlayScan<>(changes, getter, reverse, visitor);
         base.scan(from, to, reverse, scan);
         while (!scan.stopped && scan.changes.hasNext()) {
             scan.emitNextChange();

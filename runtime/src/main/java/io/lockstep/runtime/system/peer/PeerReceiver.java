@@ -63,7 +63,8 @@ final class PeerReceiver extends ByteToMessageDecoder {
                 attachments.stream().mapToLong(attachment -> attachment.length).sum();
         isDroppingMessage |= isDroppable
                 && length >= MIN_DROPPED_BYTES
-                && pool.getReservedBytes() - ownBytes >= pool.getCapacityBytes();
+                && (pool.getReservedBytes() - ownBytes >= pool.getCapacityBytes()
+                        || (ownBytes == 0 && pool.wouldOvercommitParent(length)));
         missingByteCount = length;
         if (!isDroppingMessage) {
             attachments.add(new byte[length]);
