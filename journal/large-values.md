@@ -40,5 +40,24 @@ Peak resident MiB of the two projector nodes while a view of twelve 16 MiB rows 
 The guess that the projector's own store used that memory was mostly wrong. Those nodes serve their own scans, and an iterator holds one
 block of every sorted run.
 
-The pools are separate, so that none waits for another, and their sum exceeds the heap. An idle transaction of 64 MiB, two such entries in
-transit and a 16 MiB group key at one instant could still exhaust a node of 1g.
+## Many large statements at once
+
+Three nodes of 1g with 16 shards, one run of 4 or 5 s each. Every row ended at least one node before its change, and none afterwards.
+
+| Load | Change |
+| --- | --- |
+| 48 sessions take the length of 16 MB rows, or sort 50 MB under one key | Rows read and buffered count in the execution's allowance, and large buffers keep only stored bytes |
+| 24 sessions read 50 MB under one key, or return it from a write | Results are built in chunks, and count on the leader until they are sent and on the gateway once they arrive |
+| One transaction locks eight keys of 50 MB and scans their table | Each result counts as it arrives, and the rows stay packed |
+
+A result first waited for its commit in `large_arrays`. By reading the code that could deadlock, because the commit may need that pool.
+
+A mix of 32 sessions with every kind of large statement still ended a node, with 357 to 388 MiB reserved, because each empty pool granted
+its largest item. A hard limit on the sum would deadlock, since a transaction holds one pool while it waits for another. Holders of
+`computations` and `large_arrays` wait for no pool, so all may wait for those. With that rule the mix ran for 40 s and peaked at 296 MiB.
+
+The sum is still not bounded by the heap. The same mix beside views of 16 MB rows, `REFRESH`, `verify`, a backup and a feed ended one node
+after about 6 s, with 236 MiB in the reserve and 74 MiB in the pools of the roles.
+
+A leader kept each change of an unwritten entry in a hash map, which it filled on the loop and copied for every off-loop request. It now
+searches entries over 2 MiB in place (`IndexedEntry`). A transaction of a million small rows took 4.8 s.
