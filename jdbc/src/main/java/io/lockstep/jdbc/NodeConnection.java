@@ -1,5 +1,9 @@
 package io.lockstep.jdbc;
 
+import java.sql.ResultSet;
+import java.util.List;
+import java.util.Map;
+import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -85,6 +89,19 @@ final class NodeConnection {
     /** Keeps the token that the last statement has set out of the driver's. A forged one would stall every connection. */
     synchronized void markTokenSetByApplication() {
         applicationToken = null;
+    }
+
+    /** Shares the last commit, which the reported token does not tell apart from a token that the same SQL has set. */
+    void shareLastCommit() throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet rows = statement.executeQuery("SHOW lockstep.commit_position")) {
+            List<String> position = Splitter.on(':').splitToList(rows.next() ? rows.getString(1) : "");
+            if (position.size() == 2) {
+                long clusterId = SessionToken.decode(connection.getParameterStatus("lockstep.token")).clusterId();
+                Map<Long, Long> positions = Map.of(Long.valueOf(position.get(0)), Long.valueOf(position.get(1)));
+                driverToken.mergeReported(new SessionToken(clusterId, 0, positions), SessionToken.EMPTY);
+            }
+        }
     }
 
     synchronized void markSent(SessionToken token) {
