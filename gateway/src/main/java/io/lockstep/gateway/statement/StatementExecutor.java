@@ -148,7 +148,7 @@ public final class StatementExecutor {
             return outcome;
         }
         return outcome.exceptionallyCompose(failure -> {
-            if (statement.command() instanceof Command.Ddl && Futures.isError(failure, TableLock.CONFLICT)) {
+            if (statement.command() instanceof Command.Ddl ddl && conflictsWithOtherDdl(ddl, failure)) {
                 return session.awaitCut(
                                 _ -> session.lane()
                                                 .cluster()
@@ -156,7 +156,7 @@ public final class StatementExecutor {
                                                 .catalog()
                                                 .version()
                                         > statement.catalog().version(),
-                                _ -> TableLock.CONFLICT.message())
+                                _ -> Futures.toSqlError(failure).message())
                         .thenCompose(_ -> start(portal, rowLimit));
             }
             boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
@@ -168,6 +168,14 @@ public final class StatementExecutor {
                     isStale ? session.awaitCatalogAfter(statement.catalog().version()) : advancePastExpiredCut();
             return readiness.thenCompose(_ -> start(portal, rowLimit));
         });
+    }
+
+    /** Binding has checked the names, so only a newer catalog can refuse them, and IF [NOT] EXISTS must see that one. */
+    private static boolean conflictsWithOtherDdl(Command.Ddl ddl, Throwable failure) {
+        return Futures.isError(failure, TableLock.CONFLICT)
+                || (ddl.rowChecks().isEmpty()
+                        && (Futures.hasSqlState(failure, SqlState.UNDEFINED_TABLE)
+                                || Futures.hasSqlState(failure, SqlState.DUPLICATE_TABLE)));
     }
 
     /** Returns the lock of another transaction for which {@code statement} has to wait, if there is one. */

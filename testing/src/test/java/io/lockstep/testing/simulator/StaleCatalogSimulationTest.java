@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The catalog reads of backup and verify, through a node that has missed a schema change and reconnects during the read. */
+/** Statements through a node that has missed a schema change, and reconnects while they run. */
 class StaleCatalogSimulationTest {
     private final SimulationLogFilter logFilter = SimulationLogFilter.install();
     private final Simulation simulation = new Simulation(1);
@@ -48,5 +48,12 @@ class StaleCatalogSimulationTest {
         SqlClient.Response response = cluster.executeAndWait(
                 2, "SET lockstep.read_consistency = 'latest'", "SELECT relname FROM pg_class WHERE relkind = 'r'");
         assertThat(response.results().getLast()).contains("events");
+    }
+
+    @Test
+    void conditionalDdlIsBoundAgainAfterItLosesARace() {
+        SqlClient.Response response = cluster.executeAndWait(2, "CREATE TABLE IF NOT EXISTS events (id bigint PRIMARY KEY)");
+        assertThat(response.message()).isNull();
+        assertThat(response.notices()).anyMatch(notice -> notice.contains("already exists"));
     }
 }
