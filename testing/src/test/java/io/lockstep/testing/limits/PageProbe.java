@@ -1,5 +1,6 @@
 package io.lockstep.testing.limits;
 
+import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -46,7 +47,8 @@ final class PageProbe {
     void start() throws SQLException {
         isRunning = true;
         for (int index = 0; index < nodeCount * CONNECTIONS_PER_NODE; index++) {
-            Connection connection = cluster.connect(index % nodeCount);
+            // Without prepared statements the probe holds no session memory, which scenarios check for leaks.
+Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(index % nodeCount) + "&preferQueryMode=simple");
             try (Statement statement = connection.createStatement()) {
                 statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '10min'");
                 statement.execute(PAGE_QUERY);
