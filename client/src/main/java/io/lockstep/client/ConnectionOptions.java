@@ -56,7 +56,7 @@ public record ConnectionOptions(Map<String, String> values) {
                     new Keyword("sslcrl", "PGSSLCRL", NO_VALUE, null),
                     new Keyword("sslcrldir", "PGSSLCRLDIR", NO_VALUE, null),
                     new Keyword("hostaddr", "PGHOSTADDR", NO_VALUE, null),
-new Keyword("service", "PGSERVICE", NO_VALUE, null),
+                    new Keyword("service", "PGSERVICE", NO_VALUE, null),
                     // These affect neither security nor results.
                     new Keyword("load_balance_hosts", null, "disable|random", null),
                     new Keyword("client_encoding", null, ANY_VALUE, null),

@@ -1,12 +1,12 @@
 package io.lockstep.jdbc;
 
-import java.sql.ResultSet;
-import java.util.List;
-import java.util.Map;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -97,7 +97,8 @@ final class NodeConnection {
                 ResultSet rows = statement.executeQuery("SHOW lockstep.commit_position")) {
             List<String> position = Splitter.on(':').splitToList(rows.next() ? rows.getString(1) : "");
             if (position.size() == 2) {
-                long clusterId = SessionToken.decode(connection.getParameterStatus("lockstep.token")).clusterId();
+                long clusterId = SessionToken.decode(connection.getParameterStatus("lockstep.token"))
+                        .clusterId();
                 Map<Long, Long> positions = Map.of(Long.valueOf(position.get(0)), Long.valueOf(position.get(1)));
                 driverToken.mergeReported(new SessionToken(clusterId, 0, positions), SessionToken.EMPTY);
             }

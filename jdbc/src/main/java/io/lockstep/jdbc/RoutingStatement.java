@@ -32,9 +32,10 @@ final class RoutingStatement extends AbstractInvocationHandler {
     private static final Pattern CONTROLS_TRANSACTION =
             Pattern.compile(STATEMENT_START + "(begin|start|commit|end|rollback|abort)\\b", Pattern.CASE_INSENSITIVE);
 
-    private static final Pattern MAY_COMMIT = Pattern.compile("\\b(insert|update|delete|commit)\\b", Pattern.CASE_INSENSITIVE);
+    private static final Pattern MAY_COMMIT =
+            Pattern.compile("\\b(insert|update|delete|commit)\\b", Pattern.CASE_INSENSITIVE);
 
-private static final Set<String> RESULT_METHODS = Set.of(
+    private static final Set<String> RESULT_METHODS = Set.of(
             "getResultSet",
             "getUpdateCount",
             "getLargeUpdateCount",
@@ -149,10 +150,15 @@ private static final Set<String> RESULT_METHODS = Set.of(
                 Object result = route != null && route.readsView()
                         ? executeViewRead(node, call, sql)
                         : executeAndCollectToken(node, call, sql, route != null);
-                if (route == null && connections.isAutoCommit() && SETS_TOKEN.matcher(sql).find() && MAY_COMMIT.matcher(sql).find()) {
-    node.shareLastCommit();
-}
-if (isRoutable && route == null && !connections.hasSessionState()
+                if (route == null
+                        && connections.isAutoCommit()
+                        && SETS_TOKEN.matcher(sql).find()
+                        && MAY_COMMIT.matcher(sql).find()) {
+                    node.shareLastCommit();
+                }
+                if (isRoutable
+                        && route == null
+                        && !connections.hasSessionState()
                         && !CONTROLS_TRANSACTION.matcher(sql).find()) {
                     refreshRoute(sql, node);
                 }

@@ -13,9 +13,9 @@ import java.util.regex.Pattern;
 /** Keeps {@code currval} and {@code lastval} right across the server sessions behind one JDBC connection. */
 final class SequenceRelay {
     private static final String PARAMETER_NAME = "lockstep.sequence_values";
-    
-/** Includes setval, whose effect would go unnoticed on a session that still has the same value. */
-private static final Pattern READS_VALUES = Pattern.compile("currval|lastval|setval", Pattern.CASE_INSENSITIVE);
+
+    /** Includes setval, whose effect would go unnoticed on a session that still has the same value. */
+    private static final Pattern READS_VALUES = Pattern.compile("currval|lastval|setval", Pattern.CASE_INSENSITIVE);
 
     /** The latest comes last. */
     private final Map<String, String> valuesById = new LinkedHashMap<>();

@@ -40,7 +40,7 @@ public final class PartialCommits {
                 isMisleading ? SqlState.TRANSACTION_RESOLUTION_UNKNOWN : error.sqlState(),
                 error.message() + " (already committed: " + committedPart + ")",
                 error.detail(),
-                error.hint(),
+                isMisleading ? null : error.hint(),
                 error.position(),
                 error.context(),
                 error.table(),

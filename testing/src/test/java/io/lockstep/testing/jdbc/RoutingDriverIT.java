@@ -217,7 +217,8 @@ class RoutingDriverIT {
                 Connection reader = connect("");
                 Statement statement = writer.createStatement()) {
             for (int count = 1; count <= 100; count++) {
-                statement.execute("SET lockstep.session = ''; INSERT INTO payments VALUES (" + PAYMENT_IDS.incrementAndGet() + ", 950, 1)");
+                statement.execute("SET lockstep.session = ''; INSERT INTO payments VALUES ("
+                        + PAYMENT_IDS.incrementAndGet() + ", 950, 1)");
                 assertThat(queryLong(reader, READ, 950L)).isEqualTo(count);
             }
         }
@@ -252,12 +253,14 @@ class RoutingDriverIT {
 
                 assertThat(queryLong(connection, "SELECT currval(?::regclass)", "tickets_id_seq"))
                         .isEqualTo(ticketId);
-                assertThat(queryLong(connection, "SELECT lastval() - ?", replyId)).isZero();
+                assertThat(queryLong(connection, "SELECT lastval() - ?", replyId))
+                        .isZero();
             }
             for (long owner = 31; owner <= 60; owner++) {
                 queryLong(connection, insertTicket, owner);
                 queryLong(connection, "SELECT setval(?::regclass, 500)", "tickets_id_seq");
-                assertThat(queryLong(connection, "SELECT currval(?::regclass)", "tickets_id_seq")).isEqualTo(500);
+                assertThat(queryLong(connection, "SELECT currval(?::regclass)", "tickets_id_seq"))
+                        .isEqualTo(500);
             }
         }
     }

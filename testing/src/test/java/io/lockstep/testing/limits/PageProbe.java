@@ -1,11 +1,11 @@
 package io.lockstep.testing.limits;
 
-import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.testing.process.TestCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -48,7 +48,8 @@ final class PageProbe {
         isRunning = true;
         for (int index = 0; index < nodeCount * CONNECTIONS_PER_NODE; index++) {
             // Without prepared statements the probe holds no session memory, which scenarios check for leaks.
-Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(index % nodeCount) + "&preferQueryMode=simple");
+            Connection connection =
+                    DriverManager.getConnection(cluster.getJdbcUrl(index % nodeCount) + "&preferQueryMode=simple");
             try (Statement statement = connection.createStatement()) {
                 statement.execute("SET lockstep.read_consistency = 'latest'; SET lockstep.wait_timeout = '10min'");
                 statement.execute(PAGE_QUERY);

@@ -52,7 +52,8 @@ class StaleCatalogSimulationTest {
 
     @Test
     void conditionalDdlIsBoundAgainAfterItLosesARace() {
-        SqlClient.Response response = cluster.executeAndWait(2, "CREATE TABLE IF NOT EXISTS events (id bigint PRIMARY KEY)");
+        SqlClient.Response response =
+                cluster.executeAndWait(2, "CREATE TABLE IF NOT EXISTS events (id bigint PRIMARY KEY)");
         assertThat(response.message()).isNull();
         assertThat(response.notices()).anyMatch(notice -> notice.contains("already exists"));
     }
