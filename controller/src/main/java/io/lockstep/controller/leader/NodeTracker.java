@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader;
 
+import java.util.List;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,7 +15,6 @@ import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,12 +57,10 @@ public final class NodeTracker {
         return source == null ? null : source.findProgress(key);
     }
 
-    /** Returns at least the dataflows for which {@link #findProgress} finds a failure. */
+    /** Returns the dataflows for which {@link #findProgress} finds a failure. */
     public Set<Long> listDataflowsWithFailures() {
         return observations.values().stream()
-                .flatMap(observation -> Stream.of(observation.latest, observation.complete))
-                .filter(Objects::nonNull)
-                .flatMap(indexed -> indexed.status.replicas().stream())
+                .flatMap(Observation::listProgress)
                 .filter(replica -> replica.failure() != null)
                 .map(ReplicaProgress::dataflowId)
                 .collect(Collectors.toSet());
@@ -72,6 +71,11 @@ public final class NodeTracker {
         return requireNonNull(getObservation(nodeId).findStatusOf(new ReplicaKey(progress)))
                 .status
                 .cutNumber();
+    }
+
+    /** Returns the newest progress of each replica on {@code nodeId}. */
+    Stream<ReplicaProgress> listProgress(int nodeId) {
+        return getObservation(nodeId).listProgress();
     }
 
     long getSilenceNanos(int nodeId) {
@@ -108,8 +112,8 @@ public final class NodeTracker {
         }
         Observation observation = getObservation(status.nodeId());
         IndexedStatus received = new IndexedStatus(status);
-        if (status.isComplete() && received.isNewerThan(observation.complete)) {
-            observation.complete = received;
+        if (received.isNewerThan(observation.complete)) {
+            observation.recordReplicas(received);
         }
         if (received.isNewerThan(observation.latest)) {
             observation.latest = received;
@@ -176,11 +180,32 @@ public final class NodeTracker {
         @Nullable
         IndexedStatus complete;
 
+        /** The replicas in build statuses that are newer than {@link #complete}. */
+        final Map<ReplicaKey, IndexedStatus> partialStatuses = new LinkedHashMap<>();
+
         long silenceNanos;
 
         @Nullable
         IndexedStatus findStatusOf(ReplicaKey key) {
-            return latest != null && latest.findProgress(key) != null ? latest : complete;
+            return partialStatuses.getOrDefault(key, complete);
+        }
+
+        void recordReplicas(IndexedStatus received) {
+            if (received.status.isComplete()) {
+                complete = received;
+                partialStatuses.values().removeIf(received::isNewerThan);
+                return;
+            }
+            for (ReplicaProgress replica : received.status.replicas()) {
+                partialStatuses.merge(new ReplicaKey(replica), received, (stored, _) -> received.isNewerThan(stored) ? received : stored);
+            }
+        }
+
+        Stream<ReplicaProgress> listProgress() {
+            List<ReplicaProgress> older = complete == null ? List.of() : complete.status.replicas();
+            return Stream.concat(
+                    older.stream().filter(replica -> partialStatuses.isEmpty() || !partialStatuses.containsKey(new ReplicaKey(replica))),
+                    partialStatuses.entrySet().stream().map(entry -> requireNonNull(entry.getValue().findProgress(entry.getKey()))));
         }
 
         Liveness computeLiveness(Liveness previous, long deadTimeoutNanos) {

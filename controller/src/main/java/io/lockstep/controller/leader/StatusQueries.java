@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.controller.feed.NodeStatus;
 import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.protocol.cluster.AuditRecord;
@@ -52,9 +51,8 @@ final class StatusQueries {
     ClusterStatus fetchStatus() {
         List<ClusterStatus.Replica> replicas = new ArrayList<>();
         for (ClusterNode node : committed.metadata().nodes().values()) {
-            NodeStatus status = nodes.findStatus(node.nodeId());
-            if (node.isLive() && status != null) {
-                status.replicas().forEach(progress -> replicas.add(describeReplica(status, progress)));
+            if (node.isLive()) {
+                nodes.listProgress(node.nodeId()).forEach(progress -> replicas.add(describeReplica(node.nodeId(), progress)));
             }
         }
         List<AuditRecord> audits = committed.ledger().list(LedgerRecord.Audit.class).stream()
@@ -68,10 +66,10 @@ final class StatusQueries {
         return counter == null ? 0 : counter.nextValue();
     }
 
-    private ClusterStatus.Replica describeReplica(NodeStatus status, ReplicaProgress progress) {
+    private ClusterStatus.Replica describeReplica(int nodeId, ReplicaProgress progress) {
         Cut applied = committed.cuts().findCut(progress.appliedCut());
-        long lagMillis = committed.cuts().computeLagMillis(progress.appliedCut(), status.cutNumber());
+        long lagMillis = committed.cuts().computeLagMillis(progress.appliedCut(), nodes.getKnownCut(nodeId, progress));
         long[] indexes = applied == null ? new long[0] : applied.indexes();
-        return new ClusterStatus.Replica(status.nodeId(), progress, indexes, lagMillis);
+        return new ClusterStatus.Replica(nodeId, progress, indexes, lagMillis);
     }
 }
