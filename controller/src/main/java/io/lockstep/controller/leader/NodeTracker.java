@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader;
 
-import java.util.List;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +12,8 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -197,15 +197,21 @@ public final class NodeTracker {
                 return;
             }
             for (ReplicaProgress replica : received.status.replicas()) {
-                partialStatuses.merge(new ReplicaKey(replica), received, (stored, _) -> received.isNewerThan(stored) ? received : stored);
+                partialStatuses.merge(
+                        new ReplicaKey(replica),
+                        received,
+                        (stored, _) -> received.isNewerThan(stored) ? received : stored);
             }
         }
 
         Stream<ReplicaProgress> listProgress() {
             List<ReplicaProgress> older = complete == null ? List.of() : complete.status.replicas();
             return Stream.concat(
-                    older.stream().filter(replica -> partialStatuses.isEmpty() || !partialStatuses.containsKey(new ReplicaKey(replica))),
-                    partialStatuses.entrySet().stream().map(entry -> requireNonNull(entry.getValue().findProgress(entry.getKey()))));
+                    older.stream()
+                            .filter(replica ->
+                                    partialStatuses.isEmpty() || !partialStatuses.containsKey(new ReplicaKey(replica))),
+                    partialStatuses.entrySet().stream()
+                            .map(entry -> requireNonNull(entry.getValue().findProgress(entry.getKey()))));
         }
 
         Liveness computeLiveness(Liveness previous, long deadTimeoutNanos) {

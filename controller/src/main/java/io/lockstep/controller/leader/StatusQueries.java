@@ -52,7 +52,8 @@ final class StatusQueries {
         List<ClusterStatus.Replica> replicas = new ArrayList<>();
         for (ClusterNode node : committed.metadata().nodes().values()) {
             if (node.isLive()) {
-                nodes.listProgress(node.nodeId()).forEach(progress -> replicas.add(describeReplica(node.nodeId(), progress)));
+                nodes.listProgress(node.nodeId())
+                        .forEach(progress -> replicas.add(describeReplica(node.nodeId(), progress)));
             }
         }
         List<AuditRecord> audits = committed.ledger().list(LedgerRecord.Audit.class).stream()

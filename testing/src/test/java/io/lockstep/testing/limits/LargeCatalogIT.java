@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestPostgres;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,19 +24,19 @@ class LargeCatalogIT {
                     .execute(IntStream.range(0, TABLE_COUNT * ROW_COUNT)
                             .mapToObj(index -> "INSERT INTO t%d (a, b) VALUES (1, 't%<d')".formatted(index / ROW_COUNT))
                             .toArray(String[]::new));
-            List<Long> leadershipCounts = new ArrayList<>();
 
             cluster.runLifecycle(
                     () -> {
                         assertContents(cluster);
                         assertDescriptions(cluster);
-                        leadershipCounts.add(countControllerLeaderships(cluster));
                     },
                     IntStream.range(0, VIEW_COUNT)
                             .mapToObj(index -> "v" + index)
                             .toArray(String[]::new));
 
-            System.out.println("Controller leaderships at each check: " + leadershipCounts);
+            assertThat(cluster.countElectionsOutsideRestarts())
+                    .as("controller elections outside the restarts")
+                    .isZero();
         }
     }
 
@@ -80,15 +76,5 @@ class LargeCatalogIT {
                         cluster.nodes().getUrl(1))
                 .requireSuccess();
         assertThat(output).contains("public|" + lastTable + "|table", lastTable + "_pkey", "FROM t0 x LEFT JOIN t1 y");
-    }
-
-    private static long countControllerLeaderships(SmallCluster cluster) throws IOException {
-        long count = 0;
-        for (int nodeId = 0; nodeId < 3; nodeId++) {
-            count += Files.readAllLines(cluster.nodes().directory().resolve("node-" + nodeId + ".log")).stream()
-                    .filter(line -> line.contains("Leading the controller"))
-                    .count();
-        }
-        return count;
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.lockstep.testing.process.Commands;
 import io.lockstep.testing.process.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -29,11 +30,13 @@ final class SmallCluster implements AutoCloseable {
 
     private final TestCluster nodes;
     private final PageProbe probe;
+    private long electionCountAtStop;
+    private long restartElectionCount;
 
-    private SmallCluster(TestCluster nodes) throws SQLException {
+    private SmallCluster(TestCluster nodes) throws IOException, SQLException {
         this.nodes = nodes;
         this.probe = new PageProbe(nodes, NODE_COUNT);
-        probe.start();
+        startObservation();
     }
 
     static SmallCluster start() throws IOException, SQLException {
@@ -81,9 +84,9 @@ final class SmallCluster implements AutoCloseable {
         takeBackup();
         finishPhase("backup");
 
-        probe.stop();
+        stopObservation();
         nodes.restart();
-        probe.start();
+        startObservation();
         check.run();
         finishPhase("reads after a clean restart");
 
@@ -94,21 +97,21 @@ final class SmallCluster implements AutoCloseable {
     }
 
     void killAndRestartNodes() throws IOException, SQLException {
-        probe.stop();
+        stopObservation();
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             nodes.killNode(nodeId);
         }
         nodes.startStoppedNodes();
-        probe.start();
+        startObservation();
     }
 
     /** Restarts a node with an empty disk, so that it copies snapshots and checkpoints from the others. */
     void eraseNode(int nodeId) throws IOException, SQLException {
-        probe.stop();
+        stopObservation();
         nodes.killNode(nodeId);
         MoreFiles.deleteDirectoryContents(nodes.getDataDirectory(nodeId), RecursiveDeleteOption.ALLOW_INSECURE);
         nodes.startStoppedNodes();
-        probe.start();
+        startObservation();
     }
 
     /** Asserts that no node has exited and no page read has failed, and prints the page's latency since the last call. */
@@ -119,11 +122,35 @@ final class SmallCluster implements AutoCloseable {
         System.out.println("Unrelated page during " + name + ": " + probe.takeSummary());
     }
 
+    long countElectionsOutsideRestarts() throws IOException {
+        return countControllerElections() - restartElectionCount;
+    }
+
     @Override
     public void close() throws IOException {
         try (nodes) {
             probe.stop();
         }
+    }
+
+    private void startObservation() throws IOException, SQLException {
+        restartElectionCount += countControllerElections() - electionCountAtStop;
+        probe.start();
+    }
+
+    private void stopObservation() throws IOException {
+        probe.stop();
+        electionCountAtStop = countControllerElections();
+    }
+
+    private long countControllerElections() throws IOException {
+        long count = 0;
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            count += Files.readAllLines(nodes.directory().resolve("node-" + nodeId + ".log")).stream()
+                    .filter(line -> line.contains("Leading the controller"))
+                    .count();
+        }
+        return count;
     }
 
     private void verifyViews() {
