@@ -22,6 +22,8 @@ public final class LookupBatch {
 
     /** The lookups of several rows stop once the buffer exceeds this size, since a hot bucket has a long history. */
     private static final int MAX_BUFFER_BYTES = 1 << 20;
+    /** A longer copy of a bucket is replaced by the matching rows. */
+    private static final int MAX_RETAINED_BUCKET_BYTES = 64 << 10;
 
     private final BlockAccess access;
     private final BucketCursor record = new BucketCursor();
@@ -46,6 +48,8 @@ public final class LookupBatch {
 
     /** Indexed by {@code keyIndex * memberCount + member}. */
     private int[] rowOffsets = {};
+    /** The end offset of each member's row, for the key that was searched last. */
+    private int[] rowEnds = {};
 
     private int rowCount;
     private int keyCount;
@@ -151,6 +155,7 @@ public final class LookupBatch {
         absentRowOffset = absentOffset;
         if (rowOffsets.length < (nullKeyIndex + 1) * memberCount) {
             rowOffsets = new int[(nullKeyIndex + 1) * memberCount];
+            rowEnds = new int[memberCount];
         }
         access.appendResidentBlocks(slots, keyCount, FIRST_COPY_BYTES, bucketOffsets);
         for (int i = readCurrentBuckets(0, cut); i < keyCount; i = readCurrentBuckets(i + 1, cut)) {
@@ -211,11 +216,29 @@ public final class LookupBatch {
             int end = start + access.appendBlock(table.blocks, bucket, slot, maxBytes);
             if (tryReadCurrentRows(access.getBytes(), start, access.getSize(), keyIndex)
                     && tryUndoChanges(keyIndex, cut, start, end)) {
+                if (access.getSize() - start > MAX_RETAINED_BUCKET_BYTES) {
+                    replaceBucketByRows(keyIndex, start);
+                }
                 return;
             }
             checkState(end > access.getSize(), "a record of bucket %s exceeds its length of %s", bucket, end - start);
             access.truncate(start);
         }
+    }
+
+    /** Keeps the other keys and the undo records, each of which repeats its key, from counting as part of the row. */
+    private void replaceBucketByRows(int keyIndex, int bucketStart) {
+        var rows = new ByteWriter();
+        for (int member = 0; member < memberCount; member++) {
+            int index = keyIndex * memberCount + member;
+            int offset = rowOffsets[index];
+            if (offset != absentRowOffset) {
+                rowOffsets[index] = bucketStart + rows.size();
+                rows.writeBytes(access.getBytes(), offset, rowEnds[member] - offset);
+            }
+        }
+        access.truncate(bucketStart);
+        access.appendBytes(rows.toByteArray());
     }
 
     /** Returns false if the current rows extend beyond {@code copiedEnd}. */
@@ -235,6 +258,7 @@ public final class LookupBatch {
         int member = 0;
         do {
             setRowOffset(keyIndex, member, isFound ? current.skipRow() : BucketCursor.ABSENT);
+            rowEnds[member] = current.position;
         } while (++member < memberCount);
         return true;
     }
@@ -252,7 +276,9 @@ public final class LookupBatch {
                 return true;
             }
             if (isKey(record.bytes, record.keyStart, record.keyEnd, packedKeys[keyIndex], keyIndex)) {
-                setRowOffset(keyIndex, record.readVarInt(), record.skipRow());
+                int member = record.readVarInt();
+                setRowOffset(keyIndex, member, record.skipRow());
+                rowEnds[member] = record.position;
             }
         }
         return copiedEnd == end;

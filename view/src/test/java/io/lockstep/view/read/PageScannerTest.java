@@ -226,6 +226,35 @@ class PageScannerTest {
         assertThat(allocatedBytes).isLessThan(RowBatch.CAPACITY * wideLength);
     }
 
+    @Test
+    void excludesLookupHistoryFromRequiredMemory() {
+        var replica = new TestTables(createLookupLayout());
+        String key = "k".repeat(130_000);
+        byte[] encodedKey = KeyCodec.encodeValue(key);
+        insertRow(replica, key, 1);
+        for (long cut = 2; cut <= 20; cut += 2) {
+            byte[] row = RowCodec.encode(new Object[] {"version " + cut});
+            replica.applyChange(cut, ChangeFormat.FIRST_LOOKUP_CHANNEL, encodedKey, row, 1);
+            replica.applyChange(cut + 1, ChangeFormat.FIRST_LOOKUP_CHANNEL, encodedKey, row, -1);
+        }
+        var access = new BlockAccess(replica.arena, true, GuardedReader.DEFAULT_MEMORY_BYTES);
+        var scanner = new PageScanner(access, TuningConfig.DEFAULT.viewPageEntries());
+        var program =
+                new ReadProgram(replica.tables.getLayout(), new ReadShape(0, List.of(1), new RowEncoding.StoredRows()));
+
+        for (long cut = 2; cut <= 20; cut += 2) {
+            var output = new ByteWriter();
+            access.reset(replica, program.memoryPerRowByte);
+            var request = new ReadRequest(0, new byte[0], null, false, 0, 1, cut, true);
+            scanner.scan(program, replica.tables, request, cut, output);
+
+            assertThat(access.getRequiredMemoryBytes()).isZero();
+            assertThat(PackedRows.decode(output.toByteArray()))
+                    .extracting(row -> row[0])
+                    .containsExactly("version " + cut);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void joinsWideLookupRowsOneAtATime(boolean isReverse) {
