@@ -181,10 +181,7 @@ final class RelationAudit {
                     findings.getMismatchCount(),
                     cut.number());
         } else if (!isComplete()) {
-            fail(new SqlError(
-                            SqlState.CANNOT_CONNECT_NOW,
-                            "not all replicas of \"" + relationName + "\" are readable at cut " + cut.number())
-                    .withDetail(findings.getDetail()));
+            fail(createIncompleteError().withDetail(findings.getDetail()));
             return;
         }
         stop();
@@ -203,6 +200,18 @@ final class RelationAudit {
                 && (mode == AuditMode.BACKGROUND
                         || (skippingDataflows.isEmpty()
                                 && listChecks().stream().noneMatch(ReplicaCheck::isIncomplete)));
+    }
+
+    private SqlError createIncompleteError() {
+        for (ReplicaCheck check : listChecks()) {
+            SqlError cause = check.getLimitError();
+            if (cause != null) {
+                return new SqlError(cause.sqlState(), "\"" + relationName + "\" cannot be read: " + cause.message());
+            }
+        }
+        return new SqlError(
+                SqlState.CANNOT_CONNECT_NOW,
+                "not all replicas of \"" + relationName + "\" are readable at cut " + cut.number());
     }
 
     private void fail(SqlError error) {

@@ -9,6 +9,7 @@ import io.lockstep.protocol.audit.AuditMessage;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowDefinition;
+import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.view.ReplicaId;
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.RowEncoding;
@@ -120,6 +121,12 @@ final class ReplicaCheck {
     /** Returns whether the replica was not compared although its node is live. */
     boolean isIncomplete() {
         return error != null && context.cluster().metadata().isLive(replica.nodeId());
+    }
+
+    /** Returns the error of a read that exceeded a limit, which a retry would exceed again. */
+    @Nullable
+    SqlError getLimitError() {
+        return error != null && ReplicaFailures.isLimitExceeded(error) ? error : null;
     }
 
     void verifyStorage(AuditMode mode, Runnable onDone) {

@@ -1,5 +1,6 @@
 package io.lockstep.testing.simulator.feature;
 
+import io.lockstep.protocol.stream.ChangeFormat;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -37,6 +38,9 @@ final class ViewWorkload extends Workload {
             if (random.nextBoolean()) {
                 client.executeSql("REFRESH MATERIALIZED VIEW " + view);
             } else {
+                if (context.sizes.groupLength() > ChangeFormat.MAX_KEY_BYTES && !view.equals("ranked_top")) {
+                    client.allowErrors("54000");
+                }
                 checks.checkEqual(
                         FeatureCheck.WIDE_VIEW,
                         "mismatches in " + view,
