@@ -55,11 +55,22 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         boolean isMoveSource;
         boolean isMoveDestination;
 
+        /** The index of the first write among the statements in effect. */
+        int firstWriteIndex = Integer.MAX_VALUE;
+
         @Nullable
         SqlError error;
 
         Participant(ShardTransaction transaction) {
             this.transaction = transaction;
+        }
+
+        void rollBackTo(int keptStatementCount) {
+            transaction.rollbackTo(keptStatementCount);
+            if (firstWriteIndex >= keptStatementCount) {
+                firstWriteIndex = Integer.MAX_VALUE;
+                hasWrites = false;
+            }
         }
 
         long getFirstUnsentPosition() {
@@ -296,9 +307,9 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         for (int index = 0; remaining.hasNext(); index++) {
             Participant participant = remaining.next();
             if (index < savepoint.length) {
-                participant.transaction.rollbackTo(savepoint[index]);
+                participant.rollBackTo(savepoint[index]);
             } else if (keepsLocks && participant.transaction.holdsLock()) {
-                participant.transaction.rollbackTo(0);
+                participant.rollBackTo(0);
                 participant.isLocked = true;
             } else {
                 participant.transaction.rollback();
@@ -410,7 +421,12 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
             return Futures.DONE;
         }
         List<ShardCall> calls = participant.unsentCalls;
+        int firstIndex =
+                participant.transaction.statementCount() - result.statements().size();
         for (int i = 0; i < result.statements().size(); i++) {
+            if (calls.get(i).isWrite()) {
+                participant.firstWriteIndex = Math.min(participant.firstWriteIndex, firstIndex + i);
+            }
             calls.get(i).setResult(result.statements().get(i));
         }
         calls.subList(0, result.statements().size()).clear();

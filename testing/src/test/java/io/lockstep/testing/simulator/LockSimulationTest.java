@@ -269,6 +269,16 @@ class LockSimulationTest {
     }
 
     @Test
+    void lockOutlastsABulkWriteIfItsOnlyWriteWasRolledBack() {
+        execute(first, PER_KEY, "BEGIN", "SELECT total FROM products WHERE id = 1 FOR UPDATE");
+        execute(first, "SAVEPOINT s", createIncrement("products", 1), "ROLLBACK TO s");
+
+        execute(first, "INSERT INTO customers SELECT id, 0 FROM generate_series(4, 5000) id");
+
+        assertIsLocked("products", 1);
+    }
+
+    @Test
     void serializableTransactionKeepsTheLockOfAFailedFirstStatement() {
         execute(first, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SAVEPOINT s");
         assertThat(awaitResponse(sendRequest(first, "INSERT INTO products VALUES (1, 0)"))
