@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.runtime.memory.MemoryLimitException;
 import io.lockstep.projector.compiler.CompiledStage;
 import io.lockstep.projector.compiler.OperatorResources;
 import io.lockstep.projector.input.InputUnavailableException;
@@ -267,7 +268,7 @@ final class StageReplica implements OperatorResources {
                 null,
                 null,
                 ReplicaProgress.NO_CUT,
-                cause instanceof ValueTooLargeException
+                cause instanceof ValueTooLargeException || cause instanceof MemoryLimitException
                         ? new SqlError(SqlState.OUT_OF_MEMORY, requireNonNull(cause.getMessage()))
                         : ReplicaFailures.convert(cause));
         if (cause instanceof StorageException storageFailure) {
