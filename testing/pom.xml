@@ -84,7 +84,7 @@
           <!-- Failsafe does not read the skipTests property by itself. -->
           <skipTests>${skipTests}</skipTests>
           <!-- Each fork runs a cluster of its own. -->
-          <forkCount>0.2C</forkCount>
+          <forkCount>0.25C</forkCount>
           <systemPropertyVariables>
             <lockstep.root>${project.basedir}/..</lockstep.root>
           </systemPropertyVariables>

@@ -43,7 +43,7 @@ class RandomViewsIT {
     @EnumSource
     void viewsEqualPostgresAcrossCrashes(TextWidth textWidth) throws Exception {
         try (TestCluster cluster = startCluster(2, 2)) {
-            runSeeds(cluster, FIRST_SEED + 300000, Math.ceilDiv(SEED_COUNT, 16), textWidth, (databases, choices) -> {
+            runSeeds(cluster, FIRST_SEED + 300000, Math.max(2, SEED_COUNT / 16), textWidth, (databases, choices) -> {
                 if (choices.drawBoolean(0.25)) {
                     for (int nodeId : choices.drawSubset(List.of(0, 1, 2), CLUSTER_SIZE)) {
                         cluster.killNode(nodeId);
