@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.runtime.memory.MemoryLimitException;
 import io.lockstep.projector.compiler.CompiledStage;
 import io.lockstep.projector.compiler.OperatorResources;
 import io.lockstep.projector.input.InputUnavailableException;
@@ -31,6 +30,7 @@ import io.lockstep.protocol.stream.Subscription;
 import io.lockstep.protocol.transfer.CheckpointDownload;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.memory.MemoryLimitException;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;

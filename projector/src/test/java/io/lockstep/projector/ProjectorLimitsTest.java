@@ -123,16 +123,16 @@ class ProjectorLimitsTest {
     }
 
     @Test
-void oversizedIntermediateValueFailsItsDataflowWith53200() {
-fixture.createView("SELECT id, cardinality(string_to_array(repeat(label, 10000000), ',')) FROM a", false, 1, 1);
-fixture.upsertRow("a", 1, 1L, null, "x,");
-fixture.publishCut();
-fixture.simulation.runFor(Duration.ofSeconds(1));
-assertThat(listFailureStates()).containsExactly(SqlState.OUT_OF_MEMORY);
-}
+    void oversizedIntermediateValueFailsItsDataflowWith53200() {
+        fixture.createView("SELECT id, cardinality(string_to_array(repeat(label, 10000000), ',')) FROM a", false, 1, 1);
+        fixture.upsertRow("a", 1, 1L, null, "x,");
+        fixture.publishCut();
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(listFailureStates()).containsExactly(SqlState.OUT_OF_MEMORY);
+    }
 
-@Test
-void explodingJoinStopsBeforeTheDiskIsFullAndItsOutputIsDeleted() {
+    @Test
+    void explodingJoinStopsBeforeTheDiskIsFullAndItsOutputIsDeleted() {
         fixture.simulation.node(2).crash();
         fixture.simulation.node(1).disk().setUsableBytes(1L << 30);
         IntStream.range(0, 1000).forEach(id -> fixture.upsertRow("a", id, 1L, null, "x".repeat(1000)));
