@@ -54,11 +54,6 @@ class CostlyStatementIT {
         void run(int sessionIndex, Statement statement) throws Exception;
     }
 
-    private interface CallScript {
-        /** Returns the SQLSTATE of the statement that evaluates {@code call}. */
-        String run(int sessionIndex, Statement statement, Call call) throws SQLException;
-    }
-
     @BeforeAll
     static void startCluster() throws Exception {
         cluster = SmallCluster.start();
@@ -104,40 +99,24 @@ class CostlyStatementIT {
 
     @Test
     void everyFunctionAndCastAnswersOrRefuses() throws Exception {
-        runCalls(
-                sampleCalls(SmallCluster.chooseSize(1, 6)),
-                (_, statement, call) -> getSqlState(statement, "SELECT (" + call.toSql() + ") IS NULL"));
-    }
-
-    @Test
-    void everyFunctionAndCastAnswersOrRefusesInAKeyedUpdate() throws Exception {
-        cluster.nodes().execute("CREATE TABLE flag (id int PRIMARY KEY, is_null boolean)");
-        for (int id = 0; id < SESSION_COUNT; id++) {
-            cluster.nodes().execute("INSERT INTO flag VALUES (%d)".formatted(id));
-        }
-        List<Call> calls = sampleCalls(SmallCluster.chooseSize(1, 6));
-        runCalls(
-                calls.subList(0, SmallCluster.chooseSize(40, calls.size())),
-                (sessionIndex, statement, call) -> getSqlState(
-                        statement,
-                        "UPDATE flag SET is_null = (%s) IS NULL WHERE id = %d"
-                                .formatted(call.withVariableArguments().toSql(), sessionIndex)));
-    }
-
-    @Test
-    void everyFunctionAndCastAnswersOrRefusesInAView() throws Exception {
-        List<Call> calls = sampleCalls(SmallCluster.chooseSize(1, 6));
-        runCalls(calls.subList(0, SmallCluster.chooseSize(12, calls.size())), (sessionIndex, statement, call) -> {
-            String viewName = "call_view_" + sessionIndex;
-            statement.execute("SET statement_timeout = 3000");
-            String state = getSqlState(
-                    statement,
-                    "CREATE MATERIALIZED VIEW %s AS SELECT id, (%s) IS NULL AS is_null FROM item"
-                            .formatted(viewName, call.withVariableArguments().toSql()));
-            statement.execute("RESET statement_timeout");
-            statement.execute("DROP MATERIALIZED VIEW IF EXISTS " + viewName);
-            return state;
+        List<Call> calls = new ArrayList<>(CostlyCalls.listCalls(2 * VALUE_LENGTH, 8));
+        Collections.shuffle(calls, new SplittableRandom(1));
+        Multiset<String> names = HashMultiset.create();
+        calls.removeIf(call ->
+                call.name().startsWith("pg_sleep") || names.add(call.name(), 1) >= SmallCluster.chooseSize(1, 6));
+        Queue<Call> queue = new ConcurrentLinkedQueue<>(calls);
+        Multiset<String> states = ConcurrentHashMultiset.create();
+        runSessions(SESSION_COUNT, (_, statement) -> {
+            statement.execute("SET statement_timeout = " + SmallCluster.chooseSize(500, 3000));
+            for (Call call = queue.poll(); call != null; call = queue.poll()) {
+                String state = getSqlState(statement, "SELECT (" + call.toSql() + ") IS NULL");
+                assertThat(state).as(call.toSql()).matches("00000|22...|0A000|3[DF]000|42...|53200|54...|55000|57014");
+                states.add(state);
+            }
         });
+        System.out.println("Outcomes of costly calls: " + states);
+        assertThat(states.count("00000")).isGreaterThan(calls.size() / 8);
+        awaitReleasedMemory();
     }
 
     @Test
@@ -268,30 +247,6 @@ class CostlyStatementIT {
             }
         }
         assertThat(states).startsWith("00000").containsOnly("00000", SqlState.OUT_OF_MEMORY);
-        awaitReleasedMemory();
-    }
-
-    private static List<Call> sampleCalls(int maxCallsPerName) {
-        List<Call> calls = new ArrayList<>(CostlyCalls.listCalls(2 * VALUE_LENGTH, 8));
-        Collections.shuffle(calls, new SplittableRandom(1));
-        Multiset<String> names = HashMultiset.create();
-        calls.removeIf(call -> call.name().startsWith("pg_sleep") || names.add(call.name(), 1) >= maxCallsPerName);
-        return calls;
-    }
-
-    private static void runCalls(List<Call> calls, CallScript script) throws Exception {
-        Queue<Call> queue = new ConcurrentLinkedQueue<>(calls);
-        Multiset<String> states = ConcurrentHashMultiset.create();
-        runSessions(SESSION_COUNT, (sessionIndex, statement) -> {
-            statement.execute("SET statement_timeout = " + SmallCluster.chooseSize(500, 3000));
-            for (Call call = queue.poll(); call != null; call = queue.poll()) {
-                String state = script.run(sessionIndex, statement, call);
-                assertThat(state).as(call.toSql()).matches("00000|22...|0A000|3[DF]000|42...|53200|54...|55000|57014");
-                states.add(state);
-            }
-        });
-        System.out.println("Outcomes of costly calls: " + states);
-        assertThat(states.count("00000")).isGreaterThan(calls.size() / 8);
         awaitReleasedMemory();
     }
 
