@@ -44,10 +44,14 @@ public final class EntryFormat {
     }
 
     public static boolean isTransaction(byte[] payload) {
-        if (payload.length == 0 || payload[0] == CATALOG_VERSION) {
+        return isTransaction(payload, 0, payload.length);
+    }
+
+    public static boolean isTransaction(byte[] array, int offset, int length) {
+        if (length == 0 || array[offset] == CATALOG_VERSION) {
             return false;
         }
-        checkState(payload[0] == TRANSACTION, "unknown log entry kind %s", payload[0]);
+        checkState(array[offset] == TRANSACTION, "unknown log entry kind %s", array[offset]);
         return true;
     }
 

@@ -2,6 +2,7 @@ package io.lockstep.protocol.shard;
 
 import io.lockstep.runtime.codec.ByteReader;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * before image and a deletion no after image; a change of the primary key is one of each.
  */
 public final class RowChangeCursor {
-    private final ByteReader input;
+    private static final byte[] NO_BYTES = {};
+
+    private byte[] bytes = NO_BYTES;
+    private int position;
+    private int endOffset;
     private int changeOffset;
     private int flags;
     private long storageId;
@@ -20,32 +25,49 @@ public final class RowChangeCursor {
     private int afterOffset;
     private int afterLength;
 
+    /** Creates a cursor without changes, to be reused through {@link #wrapEntry} or {@link #wrapChanges}. */
+    public RowChangeCursor() {}
+
     /** Starts before the first change of {@code payload}, which may be of any {@link EntryFormat} kind or empty. */
     public RowChangeCursor(byte[] payload) {
-        input = new ByteReader(payload);
-        if (EntryFormat.isTransaction(payload)) {
-            input.skip(1);
-            input.skip(input.readVarInt());
-        } else {
-            input.skip(payload.length);
-        }
-    }
-
-    private RowChangeCursor(ByteReader changes) {
-        input = changes;
+        wrapEntry(payload, 0, payload.length);
     }
 
     /** Starts before the first of {@code changes}, which lack the header of an entry. */
     public static RowChangeCursor ofChanges(byte[] changes) {
-        return new RowChangeCursor(new ByteReader(changes));
+        RowChangeCursor cursor = new RowChangeCursor();
+        cursor.wrapChanges(changes, 0, changes.length);
+        return cursor;
     }
 
     /** Starts on the change of {@code payload} that has {@code changeOffset}. */
     public static RowChangeCursor atChange(byte[] payload, int changeOffset) {
-        RowChangeCursor cursor = ofChanges(payload);
-        cursor.input.skip(changeOffset);
+        RowChangeCursor cursor = new RowChangeCursor();
+        cursor.wrapChanges(payload, changeOffset, payload.length - changeOffset);
         cursor.nextIncludingIndexEntries();
         return cursor;
+    }
+
+    /** Moves before the first change of a payload of any {@link EntryFormat} kind, which may be empty. */
+    public void wrapEntry(byte[] array, int offset, int length) {
+        if (EntryFormat.isTransaction(array, offset, length)) {
+            wrapChanges(array, offset + 1, length - 1);
+            skipBytes((int) readVarLong());
+        } else {
+            wrapChanges(array, offset, 0);
+        }
+    }
+
+    /** Moves before the first of a sequence of changes without the header of an entry. */
+    public void wrapChanges(byte[] array, int offset, int length) {
+        bytes = array;
+        position = offset;
+        endOffset = offset + length;
+    }
+
+    /** Drops the reference to the bytes, which may be large. */
+    public void clear() {
+        wrapChanges(NO_BYTES, 0, 0);
     }
 
     /** Advances to the next change of a table row, and returns false at the end. */
@@ -59,23 +81,39 @@ public final class RowChangeCursor {
     }
 
     public boolean nextIncludingIndexEntries() {
-        if (!input.hasRemaining()) {
+        if (position >= endOffset) {
             return false;
         }
-        changeOffset = input.position();
-        flags = input.readByte();
-        storageId = input.readVarLong();
-        keyLength = input.readVarInt();
-        keyOffset = input.skip(keyLength);
-        beforeLength = hasBefore() ? input.readVarInt() : 0;
-        beforeOffset = input.skip(beforeLength);
-        afterLength = hasAfter() ? input.readVarInt() : 0;
-        afterOffset = input.skip(afterLength);
+        changeOffset = position;
+        flags = bytes[position++];
+        storageId = readVarLong();
+        keyLength = (int) readVarLong();
+        keyOffset = skipBytes(keyLength);
+        beforeLength = hasBefore() ? (int) readVarLong() : 0;
+        beforeOffset = skipBytes(beforeLength);
+        afterLength = hasAfter() ? (int) readVarLong() : 0;
+        afterOffset = skipBytes(afterLength);
         return true;
     }
 
+    private long readVarLong() {
+        if (bytes[position] >= 0) {
+            return bytes[position++];
+        }
+        ByteReader input = new ByteReader(bytes, position, endOffset - position);
+        long value = input.readVarLong();
+        position = input.position();
+        return value;
+    }
+
+    private int skipBytes(int byteCount) {
+        int start = Objects.checkFromIndexSize(position, byteCount, endOffset);
+        position += byteCount;
+        return start;
+    }
+
     public byte[] bytes() {
-        return input.array();
+        return bytes;
     }
 
     public int changeOffset() {
@@ -83,7 +121,7 @@ public final class RowChangeCursor {
     }
 
     public int changeLength() {
-        return input.position() - changeOffset;
+        return position - changeOffset;
     }
 
     public long storageId() {
