@@ -34,7 +34,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED</argLine>
     <!-- Messages and rows are records over arrays, which are never compared or mutated. -->
-    <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepExcludedPaths:.*/generated-test-sources/.*</errorprone.options>
+    <jmh.version>1.37</jmh.version>
   </properties>
 
   <dependencyManagement>
