@@ -1,12 +1,12 @@
 package io.lockstep.gateway.async;
 
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ public final class Cancellation {
     }
 
     /** Runs {@code steps}, unless the statement is already cancelled. A later cancellation takes effect after them. */
-    public CompletableFuture<Void> runUninterruptibly(Supplier<CompletableFuture<Void>> steps) {
+    public LoopFuture<Void> runUninterruptibly(Supplier<LoopFuture<Void>> steps) {
         throwIfCancelled();
         if (isDeferring) {
             return Futures.call(steps);
@@ -73,11 +73,11 @@ public final class Cancellation {
     }
 
     /** Starts a request that completes the future passed to it. A cancellation aborts it and fails the future. */
-    public <T> CompletableFuture<T> start(Function<CompletableFuture<T>, Cancellable> request) {
+    public <T> LoopFuture<T> start(Function<LoopFuture<T>, Cancellable> request) {
         if (reason != null) {
-            return CompletableFuture.failedFuture(new SqlException(reason));
+            return LoopFuture.failedFuture(new SqlException(reason));
         }
-        CompletableFuture<T> result = new CompletableFuture<>();
+        LoopFuture<T> result = new LoopFuture<>();
         Cancellable handle = request.apply(result);
         return addListener(result, () -> {
             handle.cancel();
@@ -88,7 +88,7 @@ public final class Cancellation {
     }
 
     /** Waits until {@code future} has succeeded or failed. A cancellation ends the wait, but not the future. */
-    public CompletableFuture<Void> awaitCompletion(CompletableFuture<?> future) {
+    public LoopFuture<Void> awaitCompletion(LoopFuture<?> future) {
         return start(done -> {
             Futures.addCallback(future, _ -> done.complete(null));
             return Cancellable.NONE;
@@ -96,7 +96,7 @@ public final class Cancellation {
     }
 
     /** Runs {@code listener} on a cancellation before {@code future} completes, and returns the same outcome. */
-    public <T> CompletableFuture<T> addListener(CompletableFuture<T> future, Runnable listener) {
+    public <T> LoopFuture<T> addListener(LoopFuture<T> future, Runnable listener) {
         listeners.add(listener);
         return future.whenComplete((_, _) -> listeners.remove(listener));
     }

@@ -15,6 +15,7 @@ import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.FrontendHandler;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
@@ -26,7 +27,6 @@ import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +120,7 @@ final class ClientHandler implements FrontendHandler {
         Portal portal = tryBindWithinBudget(statement, message, timeZone);
         if (portal != null) {
             completeBind(message.portalName(), portal);
-            runStep(Futures.DONE);
+            runStep(LoopFuture.DONE);
             return;
         }
         BindMessage detached = message.detach();
@@ -153,14 +153,14 @@ final class ClientHandler implements FrontendHandler {
         PreparedStatement statement = registry.getStatement(statementName);
         BackendMessages.writeParameterDescription(session.output(), statement.parameterTypes());
         statement.describeResult(session.output(), FormatCodes.TEXT);
-        runStep(Futures.DONE);
+        runStep(LoopFuture.DONE);
     }
 
     @Override
     public void onDescribePortal(String portalName) {
         Portal portal = registry.getPortal(portalName);
         portal.statement().describeResult(session.output(), portal.formats());
-        runStep(Futures.DONE);
+        runStep(LoopFuture.DONE);
     }
 
     @Override
@@ -173,14 +173,14 @@ final class ClientHandler implements FrontendHandler {
     public void onCloseStatement(String statementName) {
         registry.closeStatement(statementName);
         BackendMessages.writeCloseComplete(session.output());
-        runStep(Futures.DONE);
+        runStep(LoopFuture.DONE);
     }
 
     @Override
     public void onClosePortal(String portalName) {
         registry.closePortal(portalName);
         BackendMessages.writeCloseComplete(session.output());
-        runStep(Futures.DONE);
+        runStep(LoopFuture.DONE);
     }
 
     @Override
@@ -232,16 +232,16 @@ final class ClientHandler implements FrontendHandler {
         }
     }
 
-    private CompletableFuture<Void> finishRequest() {
-        CompletableFuture<Void> outcome = executor.sync();
-        if (!Futures.hasSucceeded(outcome)) {
+    private LoopFuture<Void> finishRequest() {
+        LoopFuture<Void> outcome = executor.sync();
+        if (!outcome.hasSucceeded()) {
             return outcome.thenRun(this::sendReadyForQuery);
         }
         sendReadyForQuery();
         return outcome;
     }
 
-    private CompletableFuture<Void> reportError(SqlError cause) {
+    private LoopFuture<Void> reportError(SqlError cause) {
         SqlError error = session.transaction().describeFailure(cause);
         session.lane().resources().metrics().countError(error.sqlState());
         boolean endsRequest = connection.sendError(error);
@@ -252,15 +252,15 @@ final class ClientHandler implements FrontendHandler {
         });
     }
 
-    private void runStep(CompletableFuture<Void> step) {
+    private void runStep(LoopFuture<Void> step) {
         awaitStep(
-                Futures.hasSucceeded(step)
+                step.hasSucceeded()
                         ? executor.flushWritesIfFull()
                         : step.thenCompose(_ -> executor.flushWritesIfFull()));
     }
 
-    private void awaitStep(CompletableFuture<Void> step) {
-        if (Futures.hasSucceeded(step)) {
+    private void awaitStep(LoopFuture<Void> step) {
+        if (step.hasSucceeded()) {
             return;
         }
         isRunning = true;

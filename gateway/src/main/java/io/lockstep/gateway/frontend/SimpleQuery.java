@@ -12,6 +12,7 @@ import io.lockstep.gateway.statement.StatementRegistry;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -22,7 +23,6 @@ import java.time.ZoneId;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements of a Query message. Statements that differ only in their literals share one plan. */
@@ -37,7 +37,7 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
     /** Only the first statement is kept in parsed form, because a message may have a million. */
     private record Script(List<String> statements, @Nullable Entry firstEntry) {}
 
-    CompletableFuture<Void> execute(String sql) {
+    LoopFuture<Void> execute(String sql) {
         SessionMemory.Allocation memory = session.connection().memory().createAllocation("the text of a query");
         long textBytes = Values.estimateValueBytes(sql);
         memory.resize(textBytes);
@@ -62,10 +62,10 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
         return new Script(statements, firstEntry);
     }
 
-    private CompletableFuture<Void> executeScript(Script script) {
+    private LoopFuture<Void> executeScript(Script script) {
         if (script.firstEntry == null) {
             BackendMessages.writeEmptyQueryResponse(session.output());
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         if (script.statements.size() == 1) {
             return executeEntry(script.firstEntry);
@@ -96,7 +96,7 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
         return new Entry(sql, null, registry.parse(sql, List.of()));
     }
 
-    private CompletableFuture<Void> executeEntry(Entry entry) {
+    private LoopFuture<Void> executeEntry(Entry entry) {
         SqlText.Shape shape = entry.shape;
         if (shape == null) {
             return executeParsed(entry.parsed);
@@ -111,7 +111,7 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
                 .thenCompose(portal -> portal.isPresent() ? executePortal(portal.get()) : executeOriginal(entry));
     }
 
-    private CompletableFuture<Optional<Portal>> bindShape(PreparedStatement statement, SqlText.Shape shape) {
+    private LoopFuture<Optional<Portal>> bindShape(PreparedStatement statement, SqlText.Shape shape) {
         ZoneId timeZone = session.settings().timeZone();
         return SessionWork.compute(session, () -> {
             if (!statement.treatsParametersAsLiterals()) {
@@ -126,17 +126,17 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
         });
     }
 
-    private CompletableFuture<Void> executeOriginal(Entry entry) {
+    private LoopFuture<Void> executeOriginal(Entry entry) {
         session.cancellation().throwIfCancelled();
         return registry.startParsing(entry.sql, List.of()).thenCompose(this::executeParsed);
     }
 
-    private CompletableFuture<Void> executeParsed(ParsedStatement parsed) {
+    private LoopFuture<Void> executeParsed(ParsedStatement parsed) {
         return registry.prepareWhenCurrent(parsed)
                 .thenCompose(statement -> executePortal(new Portal(statement, NO_PARAMETERS, FormatCodes.TEXT)));
     }
 
-    private CompletableFuture<Void> executePortal(Portal portal) {
+    private LoopFuture<Void> executePortal(Portal portal) {
         if (portal.parameters().length < portal.statement().parameterTypes().size()) {
             throw new SqlException(
                     SqlState.UNDEFINED_PARAMETER,

@@ -6,11 +6,11 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +21,7 @@ public final class CutWaiters {
     private static final long TIMEOUT_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
     private record Waiter(
-            Predicate<Cut> condition,
-            long deadlineNanos,
-            Function<Cut, String> describeLag,
-            CompletableFuture<Void> result) {}
+            Predicate<Cut> condition, long deadlineNanos, Function<Cut, String> describeLag, LoopFuture<Void> result) {}
 
     private final ClusterView cluster;
     private final EventLoop loop;
@@ -39,10 +36,7 @@ public final class CutWaiters {
 
     /** Completes {@code result} once the latest cut satisfies {@code condition}, or fails it with 55P03. */
     public void add(
-            Predicate<Cut> condition,
-            long timeoutNanos,
-            Function<Cut, String> describeLag,
-            CompletableFuture<Void> result) {
+            Predicate<Cut> condition, long timeoutNanos, Function<Cut, String> describeLag, LoopFuture<Void> result) {
         if (waiters.size() >= MAX_WAITER_COUNT) {
             throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "too many statements are waiting for a cut");
         }

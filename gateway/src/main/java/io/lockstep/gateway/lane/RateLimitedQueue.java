@@ -3,8 +3,8 @@ package io.lockstep.gateway.lane;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /** A token bucket whose waiters proceed in order, and whose rate may change while they wait. */
@@ -13,7 +13,7 @@ final class RateLimitedQueue {
     private static final long MIN_TIMER_NANOS = MILLISECONDS.toNanos(1);
     private static final long MAX_TIMER_NANOS = MILLISECONDS.toNanos(50);
 
-    private record Waiter(long units, CompletableFuture<Void> completion) {}
+    private record Waiter(long units, LoopFuture<Void> completion) {}
 
     private final EventLoop loop;
     private final Runnable beforeRelease;
@@ -60,8 +60,8 @@ final class RateLimitedQueue {
         return true;
     }
 
-    CompletableFuture<Void> enqueue(long units) {
-        waiters.add(new Waiter(units, new CompletableFuture<>()));
+    LoopFuture<Void> enqueue(long units) {
+        waiters.add(new Waiter(units, new LoopFuture<>()));
         waitingUnits += units;
         scheduleRelease();
         return waiters.getLast().completion();

@@ -1,16 +1,16 @@
 package io.lockstep.gateway.lane;
 
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 
 /** Lets long reads take turns, one per loop iteration, so that many of them delay other work no more than one does. */
 public final class TurnQueue {
     private final EventLoop loop;
 
     /** At most one for each connection. */
-    private final Queue<CompletableFuture<Void>> waiters = new ArrayDeque<>();
+    private final Queue<LoopFuture<Void>> waiters = new ArrayDeque<>();
 
     private boolean isScheduled;
 
@@ -18,8 +18,8 @@ public final class TurnQueue {
         this.loop = loop;
     }
 
-    public CompletableFuture<Void> awaitTurn() {
-        CompletableFuture<Void> turn = new CompletableFuture<>();
+    public LoopFuture<Void> awaitTurn() {
+        LoopFuture<Void> turn = new LoopFuture<>();
         waiters.add(turn);
         scheduleTurn();
         return turn;

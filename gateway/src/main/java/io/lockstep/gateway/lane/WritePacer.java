@@ -3,11 +3,11 @@ package io.lockstep.gateway.lane;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ViewBacklog;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Plan;
@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps one kind of writes of one event loop from outrunning the views. While views lag, it admits writes as fast as the
@@ -91,19 +90,19 @@ public final class WritePacer {
      * Completes when {@code byteCount} bytes may be written to {@code tableIds}. Only a {@link Kind#TRANSACTION} can
      * fail, with 53000.
      */
-    public CompletableFuture<Void> admit(IntSet tableIds, long byteCount) {
+    public LoopFuture<Void> admit(IntSet tableIds, long byteCount) {
         adjustIfDue();
         long units = 1 + byteCount / BYTES_PER_UNIT;
         if (pacedTableIds.isEmpty()) {
             history.addUnits(units);
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         if (Collections.disjoint(pacedTableIds, tableIds) || queue.tryAcquire(units)) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         hasDelayedWrites = true;
         if (isQueueFull()) {
-            return CompletableFuture.failedFuture(new SqlException(
+            return LoopFuture.failedFuture(new SqlException(
                             SqlState.INSUFFICIENT_RESOURCES, "writes arrive faster than the views can apply them")
                     .withHint("Nothing was written. Retry later, or add projector or view capacity."));
         }

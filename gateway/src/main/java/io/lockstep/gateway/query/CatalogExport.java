@@ -3,13 +3,13 @@ package io.lockstep.gateway.query;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.TableLocks;
 import io.lockstep.gateway.session.TransactionIsolation;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.User;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Encodes the catalog for import, backup and restore. It belongs to a cut that covers everything acknowledged to anyone, or
@@ -19,14 +19,14 @@ final class CatalogExport {
     private CatalogExport() {}
 
     /** Only an administrator gets the users and their verifiers. */
-    static CompletableFuture<byte[]> encodeCatalog(Session session) {
+    static LoopFuture<byte[]> encodeCatalog(Session session) {
         return fetchCommittedCatalog(session).thenApply(catalog -> {
             List<User> users = session.hasPrivilege(Privilege.ADMIN) ? catalog.users() : List.of();
             return Codec.of(Catalog.class).encode(catalog.withUsers(users).withTableLocks(List.of()));
         });
     }
 
-    private static CompletableFuture<Catalog> fetchCommittedCatalog(Session session) {
+    private static LoopFuture<Catalog> fetchCommittedCatalog(Session session) {
         TransactionIsolation isolation = session.transaction().isolation();
         TableLocks tableLocks = session.transaction().tableLocks();
         return isolation.acquireSnapshot(true).thenCompose(snapshot -> {
@@ -35,7 +35,7 @@ final class CatalogExport {
             boolean holdsCut = isolation.getHeldSnapshot() != null;
             TableLock conflict = tableLocks.findConflict(snapshot.catalog(), lock -> holdsCut || lock.undo() != null);
             return conflict == null
-                    ? CompletableFuture.completedFuture(snapshot.catalog())
+                    ? LoopFuture.completedFuture(snapshot.catalog())
                     : tableLocks.awaitRelease(conflict).thenCompose(_ -> fetchCommittedCatalog(session));
         });
     }

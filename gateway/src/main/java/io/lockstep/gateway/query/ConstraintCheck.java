@@ -6,6 +6,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.TransactionIsolation;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
@@ -14,7 +15,6 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -25,7 +25,7 @@ public final class ConstraintCheck {
     private ConstraintCheck() {}
 
     /** Fails with the error of {@code check} if a row violates it. {@code readsOwnWrites} adds the uncommitted writes. */
-    public static CompletableFuture<Void> checkRows(Session session, Command.RowCheck check, boolean readsOwnWrites) {
+    public static LoopFuture<Void> checkRows(Session session, Command.RowCheck check, boolean readsOwnWrites) {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         Plan plan = check.violations();
         // A table that is new or truncated in unpublished DDL has no rows yet. Concurrent DDL may have taken its ids.
@@ -45,7 +45,7 @@ public final class ConstraintCheck {
                 .exceptionallyCompose(failure -> Futures.isError(failure, ShardResult.STALE_PLAN)
                         ? session.awaitCatalogAfter(catalog.version())
                                 .thenCompose(_ -> checkRows(session, check, readsOwnWrites))
-                        : CompletableFuture.failedFuture(failure));
+                        : LoopFuture.failedFuture(failure));
     }
 
     private static boolean hasStorage(Catalog catalog, Table table) {
@@ -54,13 +54,13 @@ public final class ConstraintCheck {
     }
 
     /** Reads under the definitions in {@code catalog}, and returns rows with the columns of {@code tables}. */
-    private static CompletableFuture<LockedRows> readOwnRows(Session session, Catalog catalog, List<Table> tables) {
+    private static LoopFuture<LockedRows> readOwnRows(Session session, Catalog catalog, List<Table> tables) {
         return LockedRows.readTables(
                         session.transaction(), catalog, Lists.transform(tables, table -> catalog.getTable(table.id())))
                 .thenApply(rows -> rows.convertColumns(tables));
     }
 
-    private static CompletableFuture<List<Object[]>> findViolations(
+    private static LoopFuture<List<Object[]>> findViolations(
             Session session, Plan plan, List<Table> storedTables, LockedRows ownRows) {
         Plan storedPlan = replaceUnstoredTables(plan, storedTables);
         TransactionIsolation isolation = session.transaction().isolation();

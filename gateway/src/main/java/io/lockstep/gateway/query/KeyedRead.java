@@ -8,6 +8,7 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.executor.ScanProvider;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,7 @@ final class KeyedRead {
     }
 
     /** Evaluates the shard key value, which is absent if the scans name different ones. */
-    CompletableFuture<Optional<ByteKey>> evaluateKey(StatementContext context) {
+    LoopFuture<Optional<ByteKey>> evaluateKey(StatementContext context) {
         return context.evaluate(() -> {
             ByteKey key = context.encodeShardKey(shardKeys.getFirst());
             for (int i = 1; i < shardKeys.size(); i++) {
@@ -99,7 +99,7 @@ final class KeyedRead {
         });
     }
 
-    CompletableFuture<RowSource> open(StatementContext context, ByteKey key) {
+    LoopFuture<RowSource> open(StatementContext context, ByteKey key) {
         List<ShardStatement> statements =
                 Lists.transform(scans, scan -> new ShardStatement(scan, context.parameters()));
         return readScans(context.session(), key, statements).thenApply(results -> {
@@ -121,7 +121,7 @@ final class KeyedRead {
         });
     }
 
-    private static CompletableFuture<List<StatementResult>> readScans(
+    private static LoopFuture<List<StatementResult>> readScans(
             Session session, ByteKey key, List<ShardStatement> statements) {
         Transaction transaction = session.transaction();
         if (transaction.isolation().locksReads() || transaction.getLockedKeys().contains(key)) {

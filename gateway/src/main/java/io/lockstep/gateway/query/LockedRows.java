@@ -11,6 +11,7 @@ import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.executor.RowSource;
@@ -23,7 +24,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The rows under a transaction's own shard key values, which are read from their leaders since no cut has its uncommitted writes. */
@@ -43,7 +43,7 @@ final class LockedRows {
     }
 
     /** Reads the rows of {@code tables}, which are definitions in {@code catalog}. */
-    static CompletableFuture<LockedRows> readTables(Transaction transaction, Catalog catalog, List<Table> tables) {
+    static LoopFuture<LockedRows> readTables(Transaction transaction, Catalog catalog, List<Table> tables) {
         Map<Integer, List<ShardCall>> calls = new TreeMap<>();
         for (Table table : tables) {
             if (table.hasPrimaryKey() && !transaction.getLockedKeys().isEmpty()) {
@@ -87,7 +87,7 @@ final class LockedRows {
     }
 
     /** Opens a source over these rows, which count as the session's memory from now until it is closed. */
-    CompletableFuture<RowSource> openSource(Session session, Supplier<CompletableFuture<RowSource>> opener) {
+    LoopFuture<RowSource> openSource(Session session, Supplier<LoopFuture<RowSource>> opener) {
         if (packedBytes == 0) {
             return opener.get();
         }

@@ -2,7 +2,6 @@ package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Snapshot;
@@ -17,6 +16,7 @@ import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.runtime.work.WorkInterruption;
@@ -31,7 +31,6 @@ import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +62,7 @@ public final class PageRead {
     }
 
     /** Writes the rows and CommandComplete. Returns null, having done nothing, if the general path must run. */
-    public @Nullable CompletableFuture<Void> tryExecute(
+    public @Nullable LoopFuture<Void> tryExecute(
             Session session, Object[] parameters, FormatCodes formats, @Nullable ReadAhead readAhead) {
         IndexAccess index = getAccess(session);
         if (index == null) {
@@ -81,12 +80,12 @@ public final class PageRead {
                 return readRange(session, index, read, parameters, snapshot);
             });
         }
-        CompletableFuture<Void> coverage = session.token().awaitCoverage(isLatest);
-        CompletableFuture<Page> earlyPage = readAhead != null && !isLatest && Futures.hasSucceeded(coverage)
+        LoopFuture<Void> coverage = session.token().awaitCoverage(isLatest);
+        LoopFuture<Page> earlyPage = readAhead != null && !isLatest && coverage.hasSucceeded()
                 ? readAhead.takePage(this, parameters, formats)
                 : null;
         if (earlyPage != null
-                && Futures.hasSucceeded(earlyPage)
+                && earlyPage.hasSucceeded()
                 && earlyPage.resultNow().next() == null) {
             session.output().writeBytes(earlyPage.resultNow().rows());
             return completeWithPage(session, earlyPage.resultNow());
@@ -94,11 +93,11 @@ public final class PageRead {
         if (earlyPage != null) {
             return session.cancellation()
                     .awaitCompletion(earlyPage)
-                    .thenCompose(_ -> Futures.hasSucceeded(earlyPage)
+                    .thenCompose(_ -> earlyPage.hasSucceeded()
                             ? new Pager(session, read, null).run(earlyPage.resultNow())
                             : readRange(session, index, read, parameters, null));
         }
-        return Futures.hasSucceeded(coverage)
+        return coverage.hasSucceeded()
                 ? readRange(session, index, read, parameters, null)
                 : coverage.thenCompose(_ -> readRange(session, index, read, parameters, null));
     }
@@ -134,7 +133,7 @@ public final class PageRead {
         return Cancellable.NONE;
     }
 
-    private static CompletableFuture<Void> readRange(
+    private static LoopFuture<Void> readRange(
             Session session, IndexAccess index, PreparedRead read, Object[] parameters, @Nullable Snapshot snapshot) {
         long cut = snapshot != null
                 ? snapshot.cut().number()
@@ -151,8 +150,7 @@ public final class PageRead {
         return sendPages(session, read, request);
     }
 
-    private static CompletableFuture<Void> sendPages(
-            Session session, PreparedRead read, @Nullable ReadRequest request) {
+    private static LoopFuture<Void> sendPages(Session session, PreparedRead read, @Nullable ReadRequest request) {
         if (request == null) {
             return complete(session, 0);
         }
@@ -163,14 +161,14 @@ public final class PageRead {
         return new Pager(session, read, request).run(page);
     }
 
-    private static CompletableFuture<Void> completeWithPage(Session session, Page page) {
+    private static LoopFuture<Void> completeWithPage(Session session, Page page) {
         session.token().addReadCut(page.cut());
         return complete(session, page.rowCount());
     }
 
-    static CompletableFuture<Void> complete(Session session, long rowCount) {
+    static LoopFuture<Void> complete(Session session, long rowCount) {
         BackendMessages.writeCommandComplete(session.output(), "SELECT", rowCount);
-        return Futures.DONE;
+        return LoopFuture.DONE;
     }
 
     private static @Nullable ReadRequest createRequestWithinBudget(

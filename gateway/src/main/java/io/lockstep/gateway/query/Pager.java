@@ -9,7 +9,7 @@ import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
-import java.util.concurrent.CompletableFuture;
+import io.lockstep.runtime.async.LoopFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Continues a read that has to wait, go to another node, or return more than one page. */
@@ -26,7 +26,7 @@ final class Pager {
         this.nextRequest = request;
     }
 
-    CompletableFuture<Void> run(@Nullable Page firstPage) {
+    LoopFuture<Void> run(@Nullable Page firstPage) {
         if (firstPage != null) {
             addPage(firstPage);
         }
@@ -43,11 +43,11 @@ final class Pager {
                 .thenCompose(_ -> PageRead.complete(session, rowCount));
     }
 
-    private CompletableFuture<Void> awaitTurn() {
-        return rowCount == 0 ? Futures.DONE : session.lane().pageTurns().awaitTurn();
+    private LoopFuture<Void> awaitTurn() {
+        return rowCount == 0 ? LoopFuture.DONE : session.lane().pageTurns().awaitTurn();
     }
 
-    private CompletableFuture<Void> readPage() {
+    private LoopFuture<Void> readPage() {
         return session.cancellation()
                 .<Page>start(page -> read.read(
                         requireNonNull(nextRequest),

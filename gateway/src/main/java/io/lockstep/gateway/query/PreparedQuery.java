@@ -1,11 +1,11 @@
 package io.lockstep.gateway.query;
 
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Snapshot;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
@@ -24,7 +24,6 @@ import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +103,7 @@ public final class PreparedQuery {
     }
 
     /** Starts an execution. It fails with {@link ShardResult#STALE_PLAN} if the statement must be planned again. */
-    public CompletableFuture<RowSource> open(Session session, Object[] parameters) {
+    public LoopFuture<RowSource> open(Session session, Object[] parameters) {
         StatementContext context = new StatementContext(session, parameters);
         if (!hasSideEffects) {
             return openSource(context);
@@ -116,18 +115,18 @@ public final class PreparedQuery {
                 .thenApply(_ -> RowSource.of(rows));
     }
 
-    public CompletableFuture<List<Object[]>> collectRows(Session session, Object[] parameters) {
+    public LoopFuture<List<Object[]>> collectRows(Session session, Object[] parameters) {
         return open(session, parameters).thenCompose(source -> RowSources.collectRows(session, source));
     }
 
-    private CompletableFuture<RowSource> openSource(StatementContext context) {
+    private LoopFuture<RowSource> openSource(StatementContext context) {
         Session session = context.session();
         if (singleRowOutputs != null) {
             return context.evaluate(() ->
                     RowSource.of(List.<Object[]>of(Evaluator.evaluateAll(singleRowOutputs, new Object[0], context))));
         }
         if (storedScans.isEmpty()) {
-            return CompletableFuture.completedFuture(execute(context, null, LockedRows.NONE));
+            return LoopFuture.completedFuture(execute(context, null, LockedRows.NONE));
         }
         if (keyedRead == null || session.transaction().isolation().holdsOneCut()) {
             return openScans(context);
@@ -137,7 +136,7 @@ public final class PreparedQuery {
                 .thenCompose(key -> key.isPresent() ? keyedRead.open(context, key.get()) : openScans(context));
     }
 
-    private CompletableFuture<RowSource> openScans(StatementContext context) {
+    private LoopFuture<RowSource> openScans(StatementContext context) {
         Session session = context.session();
         Transaction transaction = session.transaction();
         transaction.isolation().recordReadWithoutLock();
@@ -177,17 +176,17 @@ public final class PreparedQuery {
     }
 
     /** Makes the cut cover the latest state of the shards whose keys the query names, which keeps it linearizable. */
-    private CompletableFuture<Void> coverKeyedShards(StatementContext context) {
+    private LoopFuture<Void> coverKeyedShards(StatementContext context) {
         Session session = context.session();
         if (session.transaction().isolation().getHeldSnapshot() != null) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         return context.evaluate(() -> evaluateShardKeys(context)
                         .map(key -> session.lane().shards().shardOf(key.bytes()))
                         .distinct()
                         .toList())
-                .thenCompose(shardIds -> CompletableFuture.allOf(
-                        shardIds.stream().map(session.token()::readPosition).toArray(CompletableFuture<?>[]::new)));
+                .thenCompose(shardIds -> LoopFuture.allOf(
+                        shardIds.stream().map(session.token()::readPosition).toList()));
     }
 
     private Stream<ByteKey> evaluateShardKeys(StatementContext context) {

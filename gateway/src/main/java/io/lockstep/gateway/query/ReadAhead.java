@@ -8,9 +8,9 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +24,7 @@ public final class ReadAhead {
     private static final long MAX_IDLE_NANOS = MILLISECONDS.toNanos(200);
 
     private record PendingRead(
-            PageRead statement,
-            Object[] parameters,
-            FormatCodes formats,
-            CompletableFuture<Page> page,
-            Cancellable request) {}
+            PageRead statement, Object[] parameters, FormatCodes formats, LoopFuture<Page> page, Cancellable request) {}
 
     private final Session session;
     private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
@@ -44,7 +40,7 @@ public final class ReadAhead {
 
     /** Starts a read, and returns false if it and those after it have to wait for their turn. */
     public boolean startRead(PageRead statement, Object[] parameters, FormatCodes formats) {
-        CompletableFuture<Page> page = new CompletableFuture<>();
+        LoopFuture<Page> page = new LoopFuture<>();
         Cancellable request = statement.readAtCut(
                 session, parameters, formats, cut, new PageCallback(page::complete, Futures.failing(page)));
         return request != null
@@ -59,7 +55,7 @@ public final class ReadAhead {
 
     /** Returns the pending page for this execution, or else discards all reads and returns null. */
     @Nullable
-    CompletableFuture<Page> takePage(PageRead statement, Object[] parameters, FormatCodes formats) {
+    LoopFuture<Page> takePage(PageRead statement, Object[] parameters, FormatCodes formats) {
         PendingRead next = reads.peekFirst();
         if (next != null
                 && next.statement.equals(statement)

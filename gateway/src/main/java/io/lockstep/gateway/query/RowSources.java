@@ -4,6 +4,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -13,7 +14,6 @@ import io.lockstep.sql.executor.RowSource;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -31,7 +31,7 @@ public final class RowSources {
     private RowSources() {}
 
     /** Reads all rows into memory, and closes {@code source}. */
-    public static CompletableFuture<List<Object[]>> collectRows(Session session, RowSource source) {
+    public static LoopFuture<List<Object[]>> collectRows(Session session, RowSource source) {
         List<Object[]> rows = new ArrayList<>();
         AtomicLong byteCount = new AtomicLong();
         return forEachPage(session, source, page -> {
@@ -46,7 +46,7 @@ public final class RowSources {
                     session.connection().memory().reserve(pageBytes, MATERIALIZED_RESULT);
                     byteCount.addAndGet(pageBytes);
                     rows.addAll(page);
-                    return Futures.DONE;
+                    return LoopFuture.DONE;
                 })
                 .whenComplete((_, _) -> session.connection().memory().release(byteCount.get()))
                 .thenApply(_ -> rows);
@@ -71,8 +71,8 @@ public final class RowSources {
     }
 
     /** Passes each page to {@code consumer}, and closes {@code source}. */
-    public static CompletableFuture<Void> forEachPage(
-            Session session, RowSource source, Function<List<Object[]>, CompletableFuture<Void>> consumer) {
+    public static LoopFuture<Void> forEachPage(
+            Session session, RowSource source, Function<List<Object[]>, LoopFuture<Void>> consumer) {
         AtomicBoolean hasMore = new AtomicBoolean(true);
         return Futures.repeatWhile(
                         hasMore::get,
@@ -84,7 +84,7 @@ public final class RowSources {
     }
 
     static RowSource openSystemView(Session session, String name) {
-        CompletableFuture<List<Object[]>> rows = WorkMeter.callOnLoop(() -> SystemViews.fetchRows(session, name));
+        LoopFuture<List<Object[]>> rows = WorkMeter.callOnLoop(() -> SystemViews.fetchRows(session, name));
         return new Adapter(
                 (onPage, onError) -> Futures.addCallback(rows, failure -> {
                     if (failure == null) {

@@ -8,13 +8,13 @@ import io.lockstep.gateway.session.SequenceValues;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.audit.AuditPlacement;
 import io.lockstep.protocol.cluster.AuditRecord;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.type.Jsonb;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that change the session or the cluster, and may have to wait. */
@@ -22,7 +22,7 @@ final class SideEffectFunctions {
     private static final String VOID = "";
 
     interface Implementation {
-        CompletableFuture<?> call(Session session, Object[] arguments);
+        LoopFuture<?> call(Session session, Object[] arguments);
     }
 
     private SideEffectFunctions() {}
@@ -52,15 +52,15 @@ final class SideEffectFunctions {
         };
     }
 
-    private static CompletableFuture<String> setConfig(Session session, Object[] arguments) {
+    private static LoopFuture<String> setConfig(Session session, Object[] arguments) {
         if (!(arguments[0] instanceof String name)) {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
         }
         session.parameters().set(name, (String) arguments[1], arguments[2] instanceof Boolean isLocal && isLocal);
-        return CompletableFuture.completedFuture(session.parameters().get(name));
+        return LoopFuture.completedFuture(session.parameters().get(name));
     }
 
-    private static CompletableFuture<String> verifyRelation(Session session, Object[] arguments) {
+    private static LoopFuture<String> verifyRelation(Session session, Object[] arguments) {
         session.checkAccess(Privilege.ADMIN, "lockstep.verify()");
         int relationId = (int) (long) arguments[0];
         if (!AuditPlacement.listRelationIds(session.lane().cluster().metadata()).contains(relationId)) {
@@ -80,14 +80,14 @@ final class SideEffectFunctions {
                         .put("detail", audit.detail())));
     }
 
-    private static CompletableFuture<Long> advanceSequence(Session session, Object[] arguments) {
+    private static LoopFuture<Long> advanceSequence(Session session, Object[] arguments) {
         session.checkAccess(Privilege.WRITE, "nextval()");
         Sequence sequence = getSequence(session, arguments);
         SequenceCache cache = session.lane().resources().sequences();
         long nowNanos = session.lane().loop().nowNanos();
         long callCount = cache.takeCallCount(sequence.id(), nowNanos);
         if (callCount >= 0) {
-            return CompletableFuture.completedFuture(recordValue(session, sequence, sequence.getValue(callCount)));
+            return LoopFuture.completedFuture(recordValue(session, sequence, sequence.getValue(callCount)));
         }
         int rangeSize = cache.chooseRangeSize(sequence.id());
         return publishSequence(session, sequence)
@@ -100,7 +100,7 @@ final class SideEffectFunctions {
                 });
     }
 
-    private static CompletableFuture<Long> setSequence(Session session, Object[] arguments) {
+    private static LoopFuture<Long> setSequence(Session session, Object[] arguments) {
         session.checkAccess(Privilege.WRITE, "setval()");
         Sequence sequence = getSequence(session, arguments);
         long value = (long) arguments[1];
@@ -124,7 +124,7 @@ final class SideEffectFunctions {
                 .thenApply(_ -> isCalled ? recordValue(session, sequence, value) : value);
     }
 
-    private static CompletableFuture<Long> getCurrentValue(Session session, Object[] arguments) {
+    private static LoopFuture<Long> getCurrentValue(Session session, Object[] arguments) {
         SequenceValues values = session.sequenceValues();
         Long value = arguments.length > 0
                 ? values.findValue(getSequence(session, arguments).id())
@@ -134,14 +134,14 @@ final class SideEffectFunctions {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "the current value of the sequence is not yet defined in this session");
         }
-        return CompletableFuture.completedFuture(value);
+        return LoopFuture.completedFuture(value);
     }
 
     /** Publishes {@code sequence} if the current transaction block has created it. */
-    private static CompletableFuture<Void> publishSequence(Session session, Sequence sequence) {
+    private static LoopFuture<Void> publishSequence(Session session, Sequence sequence) {
         boolean isUnpublished = session.transaction().hasUnpublishedSchema()
                 && session.lane().cluster().metadata().catalog().findSequence(sequence.id()) == null;
-        return isUnpublished ? session.transaction().getSchemaChanges().publishEarly() : Futures.DONE;
+        return isUnpublished ? session.transaction().getSchemaChanges().publishEarly() : LoopFuture.DONE;
     }
 
     private static Sequence getSequence(Session session, Object[] arguments) {

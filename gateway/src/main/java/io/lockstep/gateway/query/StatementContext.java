@@ -3,6 +3,7 @@ package io.lockstep.gateway.query;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -16,7 +17,6 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ public final class StatementContext implements EvaluationContext {
     private static final SqlError RESTART =
             SqlException.unsupported("a function that waits, in this context,").error();
 
-    private record Call(String name, List<Object> arguments, CompletableFuture<?> result) {}
+    private record Call(String name, List<Object> arguments, LoopFuture<?> result) {}
 
     private final Session session;
     private final Object[] parameters;
@@ -129,14 +129,14 @@ public final class StatementContext implements EvaluationContext {
             throw SqlException.unsupported("calling " + name + " for rows in an undefined order")
                     .withHint("Add ORDER BY in a subquery.");
         }
-        if (!Futures.hasSucceeded(call.result)) {
+        if (!call.result.hasSucceeded()) {
             throw new SqlException(RESTART);
         }
         return call.result.resultNow();
     }
 
     /** Runs {@code evaluation}, which uses this context, on the loop if it is cheap, and otherwise off it. */
-    public <T> CompletableFuture<T> evaluate(Supplier<T> evaluation) {
+    public <T> LoopFuture<T> evaluate(Supplier<T> evaluation) {
         int initialCallCount = callCount;
         return SessionWork.compute(session, () -> {
             callCount = initialCallCount;
@@ -145,7 +145,7 @@ public final class StatementContext implements EvaluationContext {
     }
 
     /** Evaluates and encodes a shard key value. */
-    public CompletableFuture<ByteKey> evaluateShardKey(Evaluator shardKey) {
+    public LoopFuture<ByteKey> evaluateShardKey(Evaluator shardKey) {
         return evaluate(() -> encodeShardKey(shardKey));
     }
 
@@ -164,10 +164,10 @@ public final class StatementContext implements EvaluationContext {
     }
 
     /** Repeats {@code attempt} until no function in it has to wait. */
-    public <T> CompletableFuture<T> runRestartable(Supplier<CompletableFuture<T>> attempt) {
+    public <T> LoopFuture<T> runRestartable(Supplier<LoopFuture<T>> attempt) {
         callCount = 0;
-        CompletableFuture<T> outcome = Futures.call(attempt);
-        if (Futures.hasSucceeded(outcome)) {
+        LoopFuture<T> outcome = Futures.call(attempt);
+        if (outcome.hasSucceeded()) {
             return outcome;
         }
         return outcome.exceptionallyCompose(failure -> calls != null && Futures.isError(failure, RESTART)

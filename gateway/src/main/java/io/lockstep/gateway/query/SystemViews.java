@@ -23,6 +23,7 @@ import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.CatalogObject;
 import io.lockstep.sql.catalog.InvalidDefinition;
@@ -38,7 +39,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class SystemViews {
     private static final int SEQUENCES_PER_REQUEST = 1024;
 
-    private record Definition(List<ResultColumn> columns, Function<Session, CompletableFuture<List<Object[]>>> rows) {}
+    private record Definition(List<ResultColumn> columns, Function<Session, LoopFuture<List<Object[]>>> rows) {}
 
     private static final ImmutableMap<String, Definition> DEFINITIONS = ImmutableMap.of(
             "lockstep.shards",
@@ -74,8 +74,7 @@ public final class SystemViews {
             "pg_catalog.pg_settings",
             new Definition(
                     parseColumns("name text, setting text"),
-                    session ->
-                            CompletableFuture.completedFuture(session.settings().listValues())),
+                    session -> LoopFuture.completedFuture(session.settings().listValues())),
             "lockstep.view_positions",
             defineRemote(
                     "view_name text, partition_id int4, node_id int4, cut int8, shard_id int4, applied_index int8, lag_ms int8, generation int8",
@@ -96,19 +95,19 @@ public final class SystemViews {
     private SystemViews() {}
 
     /** Returns the rows of a view in {@code lockstep}, {@code pg_catalog} or {@code information_schema}. */
-    static CompletableFuture<List<Object[]>> fetchRows(Session session, String name) {
+    static LoopFuture<List<Object[]>> fetchRows(Session session, String name) {
         Definition definition = DEFINITIONS.get(name);
         if (definition != null) {
             return definition.rows.apply(session);
         }
-        CompletableFuture<Void> freshness = session.settings().readsLatest()
+        LoopFuture<Void> freshness = session.settings().readsLatest()
                 ? session.token()
                         .awaitCoverage(true)
                         .thenCompose(_ -> session.token().awaitNode())
-                : Futures.DONE;
+                : LoopFuture.DONE;
         return freshness.thenCompose(_ -> {
             SystemCatalog catalog = new SystemCatalog(session.transaction().getCatalog());
-            CompletableFuture<List<Object[]>> rows = new CompletableFuture<>();
+            LoopFuture<List<Object[]>> rows = new LoopFuture<>();
             session.lane()
                     .loop()
                     .runBlocking(
@@ -119,14 +118,14 @@ public final class SystemViews {
         });
     }
 
-    private static CompletableFuture<List<Object[]>> exportCatalog(Session session) {
+    private static LoopFuture<List<Object[]>> exportCatalog(Session session) {
         long clusterId = session.lane().cluster().metadata().clusterId();
         return CatalogExport.encodeCatalog(session)
                 .thenApply(definition -> List.<Object[]>of(createRow(clusterId, definition)));
     }
 
     /** Lists the last value that any node has reserved. */
-    private static CompletableFuture<List<Object[]>> listSequences(Session session) {
+    private static LoopFuture<List<Object[]>> listSequences(Session session) {
         List<Object[]> rows = new ArrayList<>();
         Iterator<List<Sequence>> batches = Iterators.partition(
                 session.transaction().getCatalog().sequences().iterator(), SEQUENCES_PER_REQUEST);
@@ -134,8 +133,7 @@ public final class SystemViews {
                 .thenApply(_ -> rows);
     }
 
-    private static CompletableFuture<Void> addSequenceRows(
-            Session session, List<Sequence> sequences, List<Object[]> rows) {
+    private static LoopFuture<Void> addSequenceRows(Session session, List<Sequence> sequences, List<Object[]> rows) {
         List<Integer> sequenceIds = sequences.stream().map(Sequence::id).toList();
         return session.<long[]>call((onResult, onError) ->
                         session.lane().controller().fetchSequenceCallCounts(sequenceIds, onResult, onError))
@@ -276,7 +274,7 @@ public final class SystemViews {
     private static Definition defineLocal(String columns, Function<ClusterView, Stream<Object[]>> rows) {
         return new Definition(
                 parseColumns(columns),
-                session -> CompletableFuture.completedFuture(
+                session -> LoopFuture.completedFuture(
                         rows.apply(session.lane().cluster()).toList()));
     }
 

@@ -7,13 +7,13 @@ import com.google.common.collect.Multiset;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The cluster-wide advisory locks of one session. The controller records the owners; this class counts reentries. */
@@ -30,7 +30,7 @@ public final class AdvisoryLocks {
     private final Multiset<String> sessionLocks = LinkedHashMultiset.create();
     private final Set<String> transactionLocks = new LinkedHashSet<>();
     /** Requests are sent one at a time, so that a late unlock cannot release a newer acquisition. */
-    private CompletableFuture<?> lastRequest = Futures.DONE;
+    private LoopFuture<?> lastRequest = LoopFuture.DONE;
 
     AdvisoryLocks(Session session) {
         this.session = session;
@@ -43,14 +43,14 @@ public final class AdvisoryLocks {
                 () -> session.connection().terminate(LOCKS_LOST));
     }
 
-    public CompletableFuture<Boolean> tryLock(String key, boolean isTransactionScoped) {
+    public LoopFuture<Boolean> tryLock(String key, boolean isTransactionScoped) {
         if (!isHeld(key) && sessionLocks.elementSet().size() + transactionLocks.size() >= MAX_LOCK_COUNT) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a session can hold at most " + MAX_LOCK_COUNT + " advisory locks");
         }
-        CompletableFuture<Boolean> acquisition =
-                isHeld(key) ? CompletableFuture.completedFuture(true) : lastRequest.thenCompose(_ -> sendTryLock(key));
+        LoopFuture<Boolean> acquisition =
+                isHeld(key) ? LoopFuture.completedFuture(true) : lastRequest.thenCompose(_ -> sendTryLock(key));
         return acquisition.thenApply(isAcquired -> {
             if (session.cancellation().reason() != null) {
                 releaseIfUnused(key);
@@ -63,10 +63,10 @@ public final class AdvisoryLocks {
         });
     }
 
-    public CompletableFuture<Void> lock(String key, boolean isTransactionScoped) {
+    public LoopFuture<Void> lock(String key, boolean isTransactionScoped) {
         long startNanos = session.lane().loop().nowNanos();
         long timeoutNanos = session.settings().lockTimeoutNanos();
-        CompletableFuture<Void> acquisition = tryLock(key, isTransactionScoped)
+        LoopFuture<Void> acquisition = tryLock(key, isTransactionScoped)
                 .thenCompose(_ -> Futures.repeatWhile(() -> !isHeld(key), () -> {
                     if (timeoutNanos > 0 && session.lane().loop().nowNanos() - startNanos >= timeoutNanos) {
                         throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
@@ -79,7 +79,7 @@ public final class AdvisoryLocks {
     }
 
     /** Undoes one session-level acquisition, and returns whether there was one. */
-    public CompletableFuture<Boolean> unlock(String key) {
+    public LoopFuture<Boolean> unlock(String key) {
         boolean wasHeld = sessionLocks.remove(key);
         if (wasHeld) {
             releaseIfUnused(key);
@@ -87,13 +87,13 @@ public final class AdvisoryLocks {
         return lastRequest.thenApply(_ -> wasHeld);
     }
 
-    public CompletableFuture<?> releaseSessionLocks() {
+    public LoopFuture<?> releaseSessionLocks() {
         return releaseAll(sessionLocks.elementSet());
     }
 
-    CompletableFuture<Void> releaseTransactionLocks() {
+    LoopFuture<Void> releaseTransactionLocks() {
         return transactionLocks.isEmpty()
-                ? Futures.DONE
+                ? LoopFuture.DONE
                 : releaseAll(transactionLocks).thenAccept(_ -> {});
     }
 
@@ -102,7 +102,7 @@ public final class AdvisoryLocks {
                 .map(LockId.Advisory::new);
     }
 
-    private CompletableFuture<?> releaseAll(Set<String> keys) {
+    private LoopFuture<?> releaseAll(Set<String> keys) {
         List<String> releasedKeys = List.copyOf(keys);
         keys.clear();
         releasedKeys.forEach(this::releaseIfUnused);
@@ -113,8 +113,8 @@ public final class AdvisoryLocks {
         return sessionLocks.contains(key) || transactionLocks.contains(key);
     }
 
-    private CompletableFuture<Boolean> sendTryLock(String key) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
+    private LoopFuture<Boolean> sendTryLock(String key) {
+        LoopFuture<Boolean> result = new LoopFuture<>();
         session.lane().controller().tryLock(session.processId(), key, false, result::complete, error -> {
             // The outcome is unknown, so the lock may have been granted.
             releaseIfUnused(key);
@@ -125,13 +125,13 @@ public final class AdvisoryLocks {
 
     private void releaseIfUnused(String key) {
         if (!isHeld(key)) {
-            CompletableFuture<Void> released = new CompletableFuture<>();
+            LoopFuture<Void> released = new LoopFuture<>();
             Futures.addCallback(lastRequest, _ -> sendUnlock(key, released));
             lastRequest = released;
         }
     }
 
-    private void sendUnlock(String key, CompletableFuture<Void> released) {
+    private void sendUnlock(String key, LoopFuture<Void> released) {
         session.lane()
                 .controller()
                 .unlock(session.processId(), key, false, () -> released.complete(null), _ -> sendUnlock(key, released));

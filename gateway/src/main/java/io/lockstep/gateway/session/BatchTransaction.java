@@ -7,9 +7,9 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     }
 
     private void commit(ShardStatement statement, Consumer<ShardResult> callback) {
-        CompletableFuture<Void> reply = new CompletableFuture<>();
+        LoopFuture<Void> reply = new LoopFuture<>();
         var _ = session.cancellation().addListener(reply, transaction::cancelEvaluation);
         transaction.commit(List.of(statement), options, result -> {
             reply.complete(null);

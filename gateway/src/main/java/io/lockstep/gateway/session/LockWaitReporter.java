@@ -9,12 +9,12 @@ import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.DateTimes;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Reports one long lock wait to the controller, and fails the session's statement if it is the victim of a deadlock. */
@@ -65,7 +65,7 @@ final class LockWaitReporter implements Cancellable {
     }
 
     /** Reports a wait for {@code lock} until {@code acquisition} completes, and returns the same outcome. */
-    static CompletableFuture<Void> reportUntil(Session session, LockId lock, CompletableFuture<Void> acquisition) {
+    static LoopFuture<Void> reportUntil(Session session, LockId lock, LoopFuture<Void> acquisition) {
         LockWaitReporter reporter = new LockWaitReporter(session, 0, () -> Stream.of(lock));
         return acquisition.whenComplete((_, _) -> reporter.cancel());
     }

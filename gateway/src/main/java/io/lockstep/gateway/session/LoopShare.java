@@ -1,8 +1,7 @@
 package io.lockstep.gateway.session;
 
-import io.lockstep.gateway.async.Futures;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
-import java.util.concurrent.CompletableFuture;
 
 /** Makes a statement that takes many steps without waiting yield its loop after each budget of metered work. */
 public final class LoopShare {
@@ -15,10 +14,10 @@ public final class LoopShare {
     }
 
     /** Counts {@code stepUnits} for the part of a step that is not metered, and yields if the budget is used up. */
-    public CompletableFuture<Void> finishStep(long stepUnits) {
+    public LoopFuture<Void> finishStep(long stepUnits) {
         WorkMeter.recordWork(stepUnits);
         return meter.getTotalUnits() - startUnits <= WorkMeter.BUDGET_UNITS
-                ? Futures.DONE
+                ? LoopFuture.DONE
                 : session.yieldLoop().thenRun(() -> startUnits = meter.getTotalUnits());
     }
 }

@@ -2,10 +2,10 @@ package io.lockstep.gateway.session;
 
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ public final class PartialCommits {
     }
 
     /** Runs {@code step}, whose failure then states that {@code committedPart} stays committed. */
-    static CompletableFuture<Void> runAfter(String committedPart, Supplier<CompletableFuture<Void>> step) {
+    static LoopFuture<Void> runAfter(String committedPart, Supplier<LoopFuture<Void>> step) {
         return Futures.call(step).exceptionally(failure -> {
             throw new SqlException(describe(Futures.toSqlError(failure), committedPart));
         });

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -13,7 +14,6 @@ import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
 import io.lockstep.sql.plan.WritePlan;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,7 @@ public final class ProvisionalChanges {
      *
      * @param verification runs once the change is in effect; if it fails, the transaction cannot commit
      */
-    CompletableFuture<Void> publish(
-            CatalogChange change, @Nullable Catalog base, Supplier<CompletableFuture<Void>> verification) {
+    LoopFuture<Void> publish(CatalogChange change, @Nullable Catalog base, Supplier<LoopFuture<Void>> verification) {
         checkInEffect(session.lane().cluster().metadata().catalog());
         lock = tableLocks.createLock(List.of(), List.of(), List.of());
         isInDoubt = true;
@@ -91,9 +90,9 @@ public final class ProvisionalChanges {
         return hasDependentWrites;
     }
 
-    CompletableFuture<Void> confirm() {
+    LoopFuture<Void> confirm() {
         if (lock == null) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         CatalogChange confirmation = new CatalogChange.ConfirmProvisional(lock.ownerId());
         // Other sessions read from the cut of the confirmation on, so that cut must have the new rows.
@@ -104,9 +103,9 @@ public final class ProvisionalChanges {
     }
 
     /** Never fails. */
-    CompletableFuture<Void> revert() {
+    LoopFuture<Void> revert() {
         if (lock == null) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         CatalogChange reversal = new CatalogChange.RevertProvisional(lock.ownerId());
         reset();

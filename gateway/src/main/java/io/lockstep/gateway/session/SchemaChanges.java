@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.SchemaPublisher.Validation;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -15,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -55,7 +55,7 @@ public final class SchemaChanges {
     }
 
     /** Publishes the changes so far, ahead of COMMIT. */
-    public CompletableFuture<Void> publishEarly() {
+    public LoopFuture<Void> publishEarly() {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         boolean isProvisional = provisionalChanges.isActive() || CatalogUndo.discardsData(before, after);
@@ -83,10 +83,10 @@ public final class SchemaChanges {
     }
 
     /** Publishes the remaining changes. If that makes them provisional, the commit has yet to confirm them. */
-    CompletableFuture<Void> publishForCommit() {
+    LoopFuture<Void> publishForCommit() {
         boolean hasRowChanges = session.transaction().hasLocked();
         if (!hasUnpublishedChanges()) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         if (hasRowChanges || publishedCount > 0 || provisionalChanges.isActive()) {
             return publishRevertibly();
@@ -101,7 +101,7 @@ public final class SchemaChanges {
     }
 
     /** From then on, only DDL that the shards already know of can invalidate the transaction's plans. */
-    CompletableFuture<Void> pinUsedTables() {
+    LoopFuture<Void> pinUsedTables() {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         return SchemaPublisher.publish(
                         session,
@@ -120,12 +120,12 @@ public final class SchemaChanges {
         return hasUnpublishedChanges() && !followsRowChanges;
     }
 
-    CompletableFuture<Void> publishProvisionally() {
+    LoopFuture<Void> publishProvisionally() {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
         CatalogChange change = createBatch(List.of());
         boolean readsOwnWrites = changesUsedTable();
-        Supplier<CompletableFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
+        Supplier<LoopFuture<Void>> rowCheck = () -> SchemaPublisher.checkRows(listValidations(), readsOwnWrites);
         return rowCheck.get()
                 .thenCompose(_ -> publish(() -> provisionalChanges.publish(change, findPredictionBase(), () -> {
                     if (!before.users().equals(after.users())) {
@@ -135,7 +135,7 @@ public final class SchemaChanges {
                 })));
     }
 
-    private CompletableFuture<Void> publishRevertibly() {
+    private LoopFuture<Void> publishRevertibly() {
         // Outside a block the ids of new objects are not predicted, and a compensation needs them.
         if (provisionalChanges.isActive()
                 || !session.transaction().isInBlock()
@@ -149,13 +149,13 @@ public final class SchemaChanges {
                 .thenRun(() -> compensations.push(current -> CatalogUndo.createUndo(before, after, current)));
     }
 
-    private CompletableFuture<Void> publishWith(List<CatalogChange> lockChanges) {
+    private LoopFuture<Void> publishWith(List<CatalogChange> lockChanges) {
         return publish(() ->
                 SchemaPublisher.publish(session, createBatch(lockChanges), findPredictionBase(), listValidations()));
     }
 
     /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */
-    private CompletableFuture<Void> publish(Supplier<CompletableFuture<Void>> attempt) {
+    private LoopFuture<Void> publish(Supplier<LoopFuture<Void>> attempt) {
         return Futures.call(attempt)
                 .exceptionallyCompose(failure -> session.transaction().isInBlock()
                         ? retryAfterConflict(
@@ -163,15 +163,15 @@ public final class SchemaChanges {
                                 attempt,
                                 session.lane().loop().nowNanos()
                                         + session.settings().waitTimeoutNanos())
-                        : CompletableFuture.failedFuture(failure))
+                        : LoopFuture.failedFuture(failure))
                 .thenRun(() -> publishedCount = steps.size());
     }
 
-    private CompletableFuture<Void> retryAfterConflict(
-            Throwable failure, Supplier<CompletableFuture<Void>> attempt, long deadlineNanos) {
+    private LoopFuture<Void> retryAfterConflict(
+            Throwable failure, Supplier<LoopFuture<Void>> attempt, long deadlineNanos) {
         if (!Futures.isError(failure, TableLock.CONFLICT)
                 || session.lane().loop().nowNanos() - deadlineNanos >= 0) {
-            return CompletableFuture.failedFuture(failure);
+            return LoopFuture.failedFuture(failure);
         }
         return session.sleep(CONFLICT_RETRY_DELAY_NANOS)
                 .thenCompose(_ -> attempt.get())
@@ -231,9 +231,9 @@ public final class SchemaChanges {
         steps.subList(stepCount, steps.size()).clear();
     }
 
-    CompletableFuture<Void> rollBack() {
+    LoopFuture<Void> rollBack() {
         if (compensations.isEmpty()) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         session.cancellation().reset();
         return session.cancellation()

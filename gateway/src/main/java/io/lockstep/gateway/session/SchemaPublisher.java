@@ -2,6 +2,7 @@ package io.lockstep.gateway.session;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.cluster.ControllerClient;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -9,7 +10,6 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ public final class SchemaPublisher {
     /** Fails if an existing row violates a new constraint. */
     public interface Validation {
         /** Reading the transaction's own writes makes it use the altered table, so it must then adopt the change. */
-        CompletableFuture<Void> checkRows(boolean readsOwnWrites);
+        LoopFuture<Void> checkRows(boolean readsOwnWrites);
     }
 
     private SchemaPublisher() {}
@@ -31,7 +31,7 @@ public final class SchemaPublisher {
      *
      * @param base the catalog from which {@code change} has predicted the ids of its new objects, if it has
      */
-    public static CompletableFuture<Void> publish(
+    public static LoopFuture<Void> publish(
             Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
         ControllerClient controller = session.lane().controller();
         if (validations.isEmpty()) {
@@ -42,11 +42,11 @@ public final class SchemaPublisher {
         return checkRows(validations, false).thenCompose(_ -> publishTentatively(session, change, base, validations));
     }
 
-    static CompletableFuture<Void> checkRows(List<Validation> validations, boolean readsOwnWrites) {
+    static LoopFuture<Void> checkRows(List<Validation> validations, boolean readsOwnWrites) {
         return Futures.forEach(validations, validation -> validation.checkRows(readsOwnWrites));
     }
 
-    private static CompletableFuture<Void> publishTentatively(
+    private static LoopFuture<Void> publishTentatively(
             Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
         ControllerClient controller = session.lane().controller();
         RandomGenerator random = session.lane().loop().random();
@@ -55,7 +55,7 @@ public final class SchemaPublisher {
                         controller.changeCatalogTentatively(changeId, change, base, onEffective, onError))
                 .thenCompose(_ -> checkRows(validations, false))
                 .thenCompose(_ -> {
-                    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+                    LoopFuture<Void> confirmation = new LoopFuture<>();
                     controller.confirmChange(
                             changeId, () -> confirmation.complete(null), Futures.failing(confirmation));
                     return confirmation;
@@ -64,8 +64,8 @@ public final class SchemaPublisher {
     }
 
     /** Reverts the change even if the statement is cancelled, and then fails with {@code cause}. */
-    private static CompletableFuture<Void> revert(Session session, UUID changeId, SqlError cause) {
-        CompletableFuture<Long> effectiveCut = new CompletableFuture<>();
+    private static LoopFuture<Void> revert(Session session, UUID changeId, SqlError cause) {
+        LoopFuture<Long> effectiveCut = new LoopFuture<>();
         session.lane()
                 .controller()
                 .revertChange(

@@ -15,6 +15,7 @@ import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -24,7 +25,6 @@ import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import java.time.ZoneOffset;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -124,8 +124,8 @@ public final class Session {
                 advisoryLocks == null ? Stream.empty() : advisoryLocks.streamHeldLocks());
     }
 
-    CompletableFuture<Void> releaseTransactionLocks() {
-        return advisoryLocks == null ? Futures.DONE : advisoryLocks.releaseTransactionLocks();
+    LoopFuture<Void> releaseTransactionLocks() {
+        return advisoryLocks == null ? LoopFuture.DONE : advisoryLocks.releaseTransactionLocks();
     }
 
     public SequenceValues sequenceValues() {
@@ -182,19 +182,19 @@ public final class Session {
     }
 
     /** Lets the other connections of the event loop run. */
-    public CompletableFuture<Void> yieldLoop() {
+    public LoopFuture<Void> yieldLoop() {
         return call((onDone, _) -> lane.loop().execute(() -> onDone.accept(null)));
     }
 
     /** Applies backpressure to a statement that streams a large result. */
-    public CompletableFuture<Void> drainOutputIfFull() {
+    public LoopFuture<Void> drainOutputIfFull() {
         return connection.output().isFull()
                 ? call((onDone, _) -> connection.drain(() -> onDone.accept(null)))
-                : Futures.DONE;
+                : LoopFuture.DONE;
     }
 
     /** Adapts a request with result and error callbacks. A cancellation abandons it. */
-    public <T> CompletableFuture<T> call(BiConsumer<Consumer<T>, Consumer<SqlError>> request) {
+    public <T> LoopFuture<T> call(BiConsumer<Consumer<T>, Consumer<SqlError>> request) {
         return cancellation.start(result -> {
             request.accept(result::complete, Futures.failing(result));
             return Cancellable.NONE;
@@ -202,10 +202,10 @@ public final class Session {
     }
 
     /** Sends DDL once a cut covers the session's writes. After a cancellation, the controller's reply still decides. */
-    public CompletableFuture<Void> changeSchema(BiFunction<LongConsumer, Consumer<SqlError>, Cancellable> request) {
+    public LoopFuture<Void> changeSchema(BiFunction<LongConsumer, Consumer<SqlError>, Cancellable> request) {
         return token.awaitCoverage(false)
                 .thenCompose(_ -> {
-                    CompletableFuture<Long> effectiveCut = new CompletableFuture<>();
+                    LoopFuture<Long> effectiveCut = new LoopFuture<>();
                     Cancellable build = request.apply(
                             effectiveCut::complete,
                             error -> effectiveCut.completeExceptionally(
@@ -216,14 +216,14 @@ public final class Session {
                 .thenCompose(_ -> token.awaitNode().exceptionally(_ -> null));
     }
 
-    public CompletableFuture<Void> sleep(long durationNanos) {
+    public LoopFuture<Void> sleep(long durationNanos) {
         return cancellation.start(result -> lane.loop().schedule(durationNanos, () -> result.complete(null)));
     }
 
     /** Waits, for at most {@code lockstep.wait_timeout}, until the latest cut satisfies {@code condition}. */
-    public CompletableFuture<Void> awaitCut(Predicate<Cut> condition, Function<Cut, String> describeLag) {
+    public LoopFuture<Void> awaitCut(Predicate<Cut> condition, Function<Cut, String> describeLag) {
         if (condition.test(lane.cluster().latestCut())) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         return cancellation.start(result -> {
             long timeoutNanos = Math.max(
@@ -234,7 +234,7 @@ public final class Session {
         });
     }
 
-    public CompletableFuture<Catalog> awaitCatalogAfter(long version) {
+    public LoopFuture<Catalog> awaitCatalogAfter(long version) {
         return awaitCut(
                         _ -> lane.cluster().metadata().catalog().version() > version,
                         _ -> "node " + lane.runtime().nodeId() + " has not received the schema after version "
@@ -243,7 +243,7 @@ public final class Session {
     }
 
     /** Sends a request that writes nothing, and adds the position that it observed to the token. */
-    public CompletableFuture<ShardResult> callShard(Consumer<Consumer<ShardResult>> request) {
+    public LoopFuture<ShardResult> callShard(Consumer<Consumer<ShardResult>> request) {
         return callShardCancellably(callback -> {
             request.accept(callback);
             return Cancellable.NONE;
@@ -251,7 +251,7 @@ public final class Session {
     }
 
     /** Like {@link #callShard}, for a request that a cancellation of the statement also stops on the shard. */
-    public CompletableFuture<ShardResult> callShardCancellably(Function<Consumer<ShardResult>, Cancellable> request) {
+    public LoopFuture<ShardResult> callShardCancellably(Function<Consumer<ShardResult>, Cancellable> request) {
         return cancellation
                 .<ShardResult>start(outcome -> request.apply(outcome::complete))
                 .thenApply(result -> {

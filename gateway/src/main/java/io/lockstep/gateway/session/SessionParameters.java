@@ -9,6 +9,7 @@ import io.lockstep.gateway.settings.StartupOptions;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -18,7 +19,6 @@ import io.lockstep.sql.plan.SessionCommand.TransactionModes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,12 +110,12 @@ public final class SessionParameters {
     }
 
     /** Like {@link #get}, but asks the controller for a cut that this node does not have. */
-    public CompletableFuture<String> fetch(String name) {
+    public LoopFuture<String> fetch(String name) {
         long cutNumber = session.token().lastReadCut();
         if (!name.equals(READ_POSITIONS)
                 || cutNumber == Token.NO_CUT
                 || session.lane().cluster().findCut(cutNumber) != null) {
-            return CompletableFuture.completedFuture(get(name));
+            return LoopFuture.completedFuture(get(name));
         }
         return session.<List<Cut>>call(
                         (onCuts, onError) -> session.lane().controller().fetchCuts(cutNumber, 1, onCuts, onError))

@@ -8,9 +8,9 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlState;
-import java.util.concurrent.CompletableFuture;
 
 /** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
 public final class SessionToken {
@@ -54,7 +54,7 @@ public final class SessionToken {
     }
 
     /** Waits until a cut covers the token or, if {@code isLatest}, every write acknowledged to anyone. */
-    public CompletableFuture<Void> awaitCoverage(boolean isLatest) {
+    public LoopFuture<Void> awaitCoverage(boolean isLatest) {
         if (!isLatest) {
             return awaitPositions(NO_SHARD);
         }
@@ -66,7 +66,7 @@ public final class SessionToken {
     }
 
     /** Waits until a cut covers writes that have committed. Never fails, since an error would deny the commit. */
-    public CompletableFuture<Void> awaitVisibility() {
+    public LoopFuture<Void> awaitVisibility() {
         return Futures.call(() -> awaitPositions(NO_SHARD)).exceptionally(failure -> {
             session.sendWarning(
                     SqlState.WARNING,
@@ -80,8 +80,8 @@ public final class SessionToken {
      * Waits until a write to {@code shardId} may commit. Any cut that contains the write is later than the one awaited
      * here, so it also contains everything that the session did before. The shard's own log orders its own positions.
      */
-    CompletableFuture<Void> awaitAdmission(int shardId) {
-        CompletableFuture<Void> admission = awaitPositions(shardId);
+    LoopFuture<Void> awaitAdmission(int shardId) {
+        LoopFuture<Void> admission = awaitPositions(shardId);
         if (admission.isDone()) {
             return admission;
         }
@@ -95,7 +95,7 @@ public final class SessionToken {
         return token.cut() > cluster.latestCut().number();
     }
 
-    public CompletableFuture<Void> awaitNode() {
+    public LoopFuture<Void> awaitNode() {
         long cutNumber = token.cut();
         return session.awaitCut(
                 cut -> cut.number() >= cutNumber,
@@ -104,7 +104,7 @@ public final class SessionToken {
     }
 
     /** Adds the latest committed position of {@code shardId}. */
-    public CompletableFuture<Void> readPosition(int shardId) {
+    public LoopFuture<Void> readPosition(int shardId) {
         return session.callShard(callback -> lane.shards().readPosition(shardId, callback))
                 .thenAccept(_ -> {});
     }
@@ -142,13 +142,13 @@ public final class SessionToken {
         return lastCommitIndex == 0 ? "" : lastCommitShardId + ":" + lastCommitIndex;
     }
 
-    private CompletableFuture<Void> awaitPositions(int exemptShardId) {
+    private LoopFuture<Void> awaitPositions(int exemptShardId) {
         if (token.positionCount() == 0) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         if (findUncoveredPosition(cluster.latestCut(), exemptShardId) < 0) {
             token.compact(this::findFirstCoveringCut);
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         return session.awaitCut(
                         cut -> findUncoveredPosition(cut, exemptShardId) < 0, cut -> describeLag(cut, exemptShardId))

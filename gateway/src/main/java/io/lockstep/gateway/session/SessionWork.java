@@ -1,10 +1,10 @@
 package io.lockstep.gateway.session;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs the steps of a statement whose cost depends on the user's input. See {@link WorkMeter}. */
@@ -12,12 +12,12 @@ public final class SessionWork {
     private SessionWork() {}
 
     /** Runs repeatable {@code work} within the call if it is cheap, and otherwise as {@link #computeOffLoop} does. */
-    public static <T> CompletableFuture<T> compute(Session session, Supplier<T> work) {
+    public static <T> LoopFuture<T> compute(Session session, Supplier<T> work) {
         try {
             T result = WorkMeter.tryWithinBudget(work);
-            return result == null ? computeOffLoop(session, work) : CompletableFuture.completedFuture(result);
+            return result == null ? computeOffLoop(session, work) : LoopFuture.completedFuture(result);
         } catch (SqlException e) {
-            return CompletableFuture.failedFuture(e);
+            return LoopFuture.failedFuture(e);
         }
     }
 
@@ -25,7 +25,7 @@ public final class SessionWork {
      * Runs {@code work} as a computation. A cancellation fails the result at once, while the work may run on until its
      * next charge, so the work must reach the session only through {@link WorkMeter#callOnLoop}.
      */
-    public static <T> CompletableFuture<T> computeOffLoop(Session session, Supplier<T> work) {
+    public static <T> LoopFuture<T> computeOffLoop(Session session, Supplier<T> work) {
         return session.cancellation()
                 .start(result -> Computation.start(
                         session.lane().loop(),

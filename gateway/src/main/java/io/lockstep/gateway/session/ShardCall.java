@@ -8,9 +8,9 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One statement for the shard of one key, and later its result. */
@@ -84,7 +84,7 @@ public final class ShardCall {
     }
 
     /** Plans {@code writes} under a later schema version, once for each statement. */
-    static CompletableFuture<Void> replanAll(Session session, List<ShardCall> writes) {
+    static LoopFuture<Void> replanAll(Session session, List<ShardCall> writes) {
         ImmutableListMultimap<Replanner, ShardCall> callsByStatement =
                 Multimaps.index(writes, call -> requireNonNull(call.replanner));
         long staleVersion = writes.getFirst().getCatalogVersion();

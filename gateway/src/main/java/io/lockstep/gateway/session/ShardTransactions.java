@@ -9,6 +9,7 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -17,7 +18,6 @@ import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -198,7 +198,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                 || (failure != null && failure.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN));
     }
 
-    CompletableFuture<Void> flush() {
+    LoopFuture<Void> flush() {
         return sendAll(
                 participants.values().stream()
                         .filter(participant -> !participant.isLocked || !participant.unsentCalls.isEmpty())
@@ -207,7 +207,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
     }
 
     /** Sends the published form of the change from {@code before} to {@code after} to every participant. Requires a flush. */
-    CompletableFuture<Void> adoptSchema(Catalog before, Catalog after) {
+    LoopFuture<Void> adoptSchema(Catalog before, Catalog after) {
         return session.token().awaitNode().thenCompose(_ -> {
             Catalog published = session.lane().cluster().metadata().catalog();
             List<Operation.TableReplacement> replacements =
@@ -221,7 +221,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
     }
 
     /** Runs the remaining statements, waits for admission, and confirms that every participant is open and can commit. */
-    CompletableFuture<Void> prepareCommit() {
+    LoopFuture<Void> prepareCommit() {
         return flush().thenCompose(_ -> awaitAdmission(SessionToken.NO_SHARD))
                 .thenCompose(_ -> sendAll(List.copyOf(participants.values()), false))
                 .thenRun(() -> isPrepared = true);
@@ -231,17 +231,17 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
      * Commits each key. Several keys are prepared first, except outside a block while no lock is held: then each takes only one
      * request, and the failure of its statements does not stop the others.
      */
-    CompletableFuture<Void> commit(boolean isInBlock) {
+    LoopFuture<Void> commit(boolean isInBlock) {
         if (participants.isEmpty()) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         List<Participant> all = new ArrayList<>(participants.values());
         Participant first = all.getFirst();
-        CompletableFuture<Void> readiness;
+        LoopFuture<Void> readiness;
         if (isPrepared) {
-            readiness = Futures.DONE;
+            readiness = LoopFuture.DONE;
         } else if (all.size() == 1) {
-            readiness = first.hasWrites ? awaitAdmission(first.transaction.shardId()) : Futures.DONE;
+            readiness = first.hasWrites ? awaitAdmission(first.transaction.shardId()) : LoopFuture.DONE;
         } else if (first.isLocked) {
             readiness = prepareCommit();
         } else {
@@ -258,7 +258,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
     }
 
     /** Commits the keys with writes, keeps the others locked, and returns whether any key has committed. */
-    CompletableFuture<Boolean> commitWrittenKeys() {
+    LoopFuture<Boolean> commitWrittenKeys() {
         List<Participant> written = participants.values().stream()
                 .filter(participant -> participant.hasWrites)
                 .toList();
@@ -269,19 +269,19 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         });
     }
 
-    private CompletableFuture<Void> commitPrepared(List<Participant> targets) {
+    private LoopFuture<Void> commitPrepared(List<Participant> targets) {
         return session.cancellation().runUninterruptibly(() -> sendAll(targets, true));
     }
 
     /** Runs the statements of a transaction that knows all its keys. Such transactions cannot deadlock among themselves. */
-    private CompletableFuture<Void> lockInKeyOrder() {
+    private LoopFuture<Void> lockInKeyOrder() {
         locksInKeyOrder = true;
         return sendAll(List.copyOf(new TreeMap<>(participants).values()), false);
     }
 
-    private CompletableFuture<Void> awaitAdmission(int shardId) {
-        CompletableFuture<Void> pacing = session.lane().transactionPacer().admit(usedTableIds, totalBytes);
-        if (Futures.hasSucceeded(pacing)) {
+    private LoopFuture<Void> awaitAdmission(int shardId) {
+        LoopFuture<Void> pacing = session.lane().transactionPacer().admit(usedTableIds, totalBytes);
+        if (pacing.hasSucceeded()) {
             return session.token().awaitAdmission(shardId);
         }
         return session.cancellation()
@@ -323,14 +323,14 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         unsentBytes = 0;
     }
 
-    private CompletableFuture<Void> sendAll(List<Participant> targets, boolean commits) {
+    private LoopFuture<Void> sendAll(List<Participant> targets, boolean commits) {
         if (failure != null) {
             throw new SqlException(failure);
         }
         session.cancellation().throwIfCancelled();
         unsentCallCount = 0;
         unsentBytes = 0;
-        CompletableFuture<Void> replies;
+        LoopFuture<Void> replies;
         if (targets.size() == 1) {
             replies = send(targets.getFirst(), commits);
         } else if (commits && targets.stream().anyMatch(participant -> participant.isMoveSource)) {
@@ -360,7 +360,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
     }
 
     /** Commits the deletion of moved rows only once a cut covers their insertion, so that no read misses a row. */
-    private CompletableFuture<Void> commitMoveSourcesLast(List<Participant> targets) {
+    private LoopFuture<Void> commitMoveSourcesLast(List<Participant> targets) {
         List<Participant> sources =
                 targets.stream().filter(target -> target.isMoveSource).toList();
         List<Participant> others =
@@ -370,14 +370,14 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                         ? session.token()
                                 .awaitAdmission(SessionToken.NO_SHARD)
                                 .thenCompose(_ -> sendConcurrently(sources, true))
-                        : Futures.DONE)
+                        : LoopFuture.DONE)
                 .exceptionally(cause -> {
                     sources.getFirst().error = Futures.toSqlError(cause);
                     return null;
                 });
     }
 
-    private CompletableFuture<Void> sendConcurrently(List<Participant> targets, boolean commits) {
+    private LoopFuture<Void> sendConcurrently(List<Participant> targets, boolean commits) {
         return runConcurrently(
                 targets,
                 participant -> send(participant, commits).thenRun(() -> {
@@ -388,25 +388,25 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
                 }));
     }
 
-    private static CompletableFuture<Void> runConcurrently(
-            List<Participant> targets, Function<Participant, CompletableFuture<Void>> request) {
+    private static LoopFuture<Void> runConcurrently(
+            List<Participant> targets, Function<Participant, LoopFuture<Void>> request) {
         Iterator<Participant> queue = targets.iterator();
-        CompletableFuture<?>[] senders = new CompletableFuture<?>[Math.min(targets.size(), MAX_CONCURRENT_REQUESTS)];
-        Arrays.setAll(senders, _ -> Futures.repeatWhile(queue::hasNext, () -> request.apply(queue.next())));
-        return CompletableFuture.allOf(senders);
+        return LoopFuture.allOf(IntStream.range(0, Math.min(targets.size(), MAX_CONCURRENT_REQUESTS))
+                .mapToObj(_ -> Futures.repeatWhile(queue::hasNext, () -> request.apply(queue.next())))
+                .toList());
     }
 
     /** Never fails: the outcome is recorded in {@code participant}. */
-    private CompletableFuture<Void> send(Participant participant, boolean commits) {
+    private LoopFuture<Void> send(Participant participant, boolean commits) {
         participant.error = session.cancellation().reason();
         if (participant.error != null) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         List<ShardStatement> statements = new ArrayList<>(participant.unsentCalls.size());
         for (ShardCall call : participant.unsentCalls) {
             statements.add(call.statement());
         }
-        CompletableFuture<ShardResult> reply = new CompletableFuture<>();
+        LoopFuture<ShardResult> reply = new LoopFuture<>();
         if (commits) {
             participant.transaction.commit(statements, session.createStatementOptions(), reply::complete);
         } else {
@@ -415,10 +415,10 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         return reply.thenCompose(result -> handleReply(participant, result, commits));
     }
 
-    private CompletableFuture<Void> handleReply(Participant participant, ShardResult result, boolean commits) {
+    private LoopFuture<Void> handleReply(Participant participant, ShardResult result, boolean commits) {
         session.token().addResult(result);
         if (!commits && participants.size() > 1 && !tryHoldResults(participant, result)) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         List<ShardCall> calls = participant.unsentCalls;
         int firstIndex =
@@ -435,7 +435,7 @@ final class ShardTransactions implements ShardTransaction.LockWaitListener, Lock
         participant.isCommitted = commits && result.error() == null;
         List<ShardCall> staleWrites = result.isStalePlan() ? ShardCall.findOldestWrites(calls) : List.of();
         if (staleWrites.isEmpty()) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         return Futures.call(() -> ShardCall.replanAll(session, staleWrites))
                 .thenCompose(_ -> send(participant, commits))

@@ -6,10 +6,10 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** One cut with its schema, kept readable on the view replicas and shards until it is closed. */
 public final class Snapshot {
@@ -33,7 +33,7 @@ public final class Snapshot {
     }
 
     /** Pins the latest cut, as soon as it covers the session's token. */
-    static CompletableFuture<Snapshot> acquire(Session session, boolean isLatest) {
+    static LoopFuture<Snapshot> acquire(Session session, boolean isLatest) {
         return session.token()
                 .awaitCoverage(isLatest)
                 .thenCompose(_ -> session.token().awaitNode())
@@ -52,11 +52,11 @@ public final class Snapshot {
         resources.forEach(Cancellable::cancel);
     }
 
-    private static CompletableFuture<Snapshot> pinLatestCut(Session session) {
+    private static LoopFuture<Snapshot> pinLatestCut(Session session) {
         Cut cut = session.lane().cluster().latestCut();
         Catalog catalog = session.lane().cluster().metadata().catalog();
         if (cut.catalogVersion() >= catalog.version()) {
-            return CompletableFuture.completedFuture(new Snapshot(session.lane(), cut, catalog));
+            return LoopFuture.completedFuture(new Snapshot(session.lane(), cut, catalog));
         }
         return session.awaitCut(
                         next -> next.catalogVersion() >= catalog.version(),

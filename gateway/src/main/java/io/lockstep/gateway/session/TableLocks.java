@@ -3,9 +3,9 @@ package io.lockstep.gateway.session;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -16,7 +16,6 @@ import io.lockstep.sql.catalog.TableLock;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +39,14 @@ public final class TableLocks {
     }
 
     /** Waits for the end of the transaction that holds {@code lock}. */
-    public CompletableFuture<Void> awaitRelease(TableLock lock) {
+    public LoopFuture<Void> awaitRelease(TableLock lock) {
         String reason = "an open transaction on node " + lock.nodeId()
                 + " has created, altered, truncated or dropped this table or a related one";
         if (session.transaction().isolation().getHeldSnapshot() != null) {
             // The catalog of a held cut keeps the lock forever.
             throw new SqlException(SqlState.SERIALIZATION_FAILURE, reason).withHint("Retry the transaction.");
         }
-        CompletableFuture<Void> release = session.awaitCut(
+        LoopFuture<Void> release = session.awaitCut(
                 _ -> findConflict(
                                 session.lane().cluster().metadata().catalog(),
                                 held -> held.ownerId().equals(lock.ownerId()))
@@ -59,14 +58,14 @@ public final class TableLocks {
     }
 
     /** Returns a catalog after {@code staleVersion} in which no other transaction locks the table of {@code write}. */
-    public CompletableFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write) {
+    public LoopFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write) {
         return session.awaitCatalogAfter(staleVersion).thenCompose(catalog -> {
             session.transaction().provisionalChanges().checkInEffect(catalog);
             TableLock conflict = findConflict(
                     catalog,
                     lock -> lock.tableIds().contains(write.replan(catalog).tableId()));
             return conflict == null
-                    ? CompletableFuture.completedFuture(catalog)
+                    ? LoopFuture.completedFuture(catalog)
                     : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write));
         });
     }
@@ -119,16 +118,16 @@ public final class TableLocks {
     }
 
     /** Never fails. */
-    CompletableFuture<Void> releaseAll() {
+    LoopFuture<Void> releaseAll() {
         UUID releasedId = needsRelease ? ownerId : null;
         ownerId = null;
         needsRelease = false;
-        return releasedId == null ? Futures.DONE : sendRelease(new CatalogChange.UnlockTables(releasedId));
+        return releasedId == null ? LoopFuture.DONE : sendRelease(new CatalogChange.UnlockTables(releasedId));
     }
 
     /** Completes with the first reply to {@code release}. Never fails: after an error it retries in the background. */
-    CompletableFuture<Void> sendRelease(CatalogChange release) {
-        CompletableFuture<Void> reply = new CompletableFuture<>();
+    LoopFuture<Void> sendRelease(CatalogChange release) {
+        LoopFuture<Void> reply = new LoopFuture<>();
         session.lane().controller().changeCatalog(release, _ -> reply.complete(null), _ -> {
             session.lane().loop().schedule(SECONDS.toNanos(1), () -> {
                 var _ = sendRelease(release);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -17,7 +18,6 @@ import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,22 +181,21 @@ public final class Transaction {
     }
 
     /** Runs DDL that was bound against {@code catalog}. Outside a block it commits together with the writes before it. */
-    public CompletableFuture<Void> changeSchema(
+    public LoopFuture<Void> changeSchema(
             Catalog catalog, CatalogChange change, List<SchemaPublisher.Validation> validations) {
         SchemaChanges changes = getSchemaChanges();
         changes.add(catalog, change, validations);
         if (isInBlock) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         return Futures.call(() -> commitSchemaStatement(changes, change))
-                .exceptionallyCompose(
-                        failure -> changes.rollBack().thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                .exceptionallyCompose(failure -> changes.rollBack().thenCompose(_ -> LoopFuture.failedFuture(failure)))
                 .whenComplete((_, _) -> schemaChanges = null);
     }
 
     /** Lets the open shard transactions continue after this transaction has published the change from {@code before} to {@code after}. */
-    CompletableFuture<Void> adoptSchema(Catalog before, Catalog after) {
-        return writes == null ? Futures.DONE : writes.adoptSchema(before, after);
+    LoopFuture<Void> adoptSchema(Catalog before, Catalog after) {
+        return writes == null ? LoopFuture.DONE : writes.adoptSchema(before, after);
     }
 
     public boolean isQueueFull() {
@@ -204,27 +203,27 @@ public final class Transaction {
     }
 
     /** Runs the queued statements without committing. */
-    public CompletableFuture<Void> flush() {
-        return writes == null ? Futures.DONE : Futures.call(writes::flush);
+    public LoopFuture<Void> flush() {
+        return writes == null ? LoopFuture.DONE : Futures.call(writes::flush);
     }
 
     /** Commits the writes so far and continues, before an operation that cannot be part of them. Under {@code per_key}, the other keys stay locked. */
-    public CompletableFuture<Void> commitWritesEarly() {
+    public LoopFuture<Void> commitWritesEarly() {
         checkEarlyCommitAllowed();
         savepoints.clear();
         if (writes != null && writes.hasKeyWithoutWrites() && session.settings().isPerKey()) {
             return writes.commitWrittenKeys().thenAccept(hasCommitted -> hasCommittedEarly |= hasCommitted);
         }
-        return writes == null ? Futures.DONE : commitWrites().thenRun(this::recordEarlyCommit);
+        return writes == null ? LoopFuture.DONE : commitWrites().thenRun(this::recordEarlyCommit);
     }
 
-    public CompletableFuture<Void> commit() {
+    public LoopFuture<Void> commit() {
         ShardTransactions committedWrites = writes;
         boolean changesSchema = schemaChanges != null || provisionalChanges.isActive();
         if (committedWrites == null && !changesSchema) {
             return finish(true);
         }
-        CompletableFuture<Void> outcome = changesSchema ? Futures.call(this::commitRowsAndSchema) : commitWrites();
+        LoopFuture<Void> outcome = changesSchema ? Futures.call(this::commitRowsAndSchema) : commitWrites();
         return outcome.whenComplete((_, failure) -> {
                     if (failure != null) {
                         // A failed COMMIT ends the block. If a statement before it failed, the client skips the COMMIT.
@@ -236,7 +235,7 @@ public final class Transaction {
     }
 
     /** Never fails. */
-    public CompletableFuture<Void> rollBack() {
+    public LoopFuture<Void> rollBack() {
         if (writes != null) {
             writes.rollBackTo(NO_KEYS, false);
         }
@@ -256,14 +255,14 @@ public final class Transaction {
         }
         return provisionalChanges
                 .revert()
-                .thenCompose(_ -> schemaChanges == null ? Futures.DONE : schemaChanges.rollBack())
+                .thenCompose(_ -> schemaChanges == null ? LoopFuture.DONE : schemaChanges.rollBack())
                 .thenCompose(_ -> finish(false));
     }
 
     /** Handles the failure of a statement. Locks are released at once, unless a savepoint can resume the block. */
-    public CompletableFuture<Void> abort() {
+    public LoopFuture<Void> abort() {
         boolean wasInBlock = isInBlock;
-        return (savepoints.isEmpty() ? rollBack() : Futures.DONE).thenRun(() -> {
+        return (savepoints.isEmpty() ? rollBack() : LoopFuture.DONE).thenRun(() -> {
             isInBlock = wasInBlock;
             isFailed = wasInBlock;
         });
@@ -312,7 +311,7 @@ public final class Transaction {
         }
     }
 
-    private CompletableFuture<Void> commitSchemaStatement(SchemaChanges changes, CatalogChange change) {
+    private LoopFuture<Void> commitSchemaStatement(SchemaChanges changes, CatalogChange change) {
         Catalog before = changes.getBaseCatalog();
         Catalog after = changes.getLocalCatalog();
         // Rows must survive the failure of a later statement, so their removal stays provisional, and so does all DDL
@@ -343,7 +342,7 @@ public final class Transaction {
     }
 
     /** Runs the statements and publishes the schema changes, all of which a rollback can undo, and then commits both. */
-    private CompletableFuture<Void> commitRowsAndSchema() {
+    private LoopFuture<Void> commitRowsAndSchema() {
         provisionalChanges.checkInEffect(session.lane().cluster().metadata().catalog());
         SchemaChanges changes = getSchemaChanges();
         // Otherwise the rows go first, so that a node failure discards old rows only if their replacements have
@@ -355,7 +354,7 @@ public final class Transaction {
             if (rows == null) {
                 return provisionalChanges.isActive()
                         ? session.cancellation().runUninterruptibly(this::confirmProvisionalChanges)
-                        : Futures.DONE;
+                        : LoopFuture.DONE;
             }
             return (provisionalChanges.isActive() ? commitInTwoParts(rows, confirmsFirst) : commitWrites())
                     .whenComplete((_, _) -> {
@@ -367,8 +366,8 @@ public final class Transaction {
     }
 
     /** Neither part can be undone, so everything that could fail the second one, except an outage, is checked before the first. */
-    private CompletableFuture<Void> commitInTwoParts(ShardTransactions rows, boolean confirmsFirst) {
-        CompletableFuture<Void> pinning = confirmsFirst ? getSchemaChanges().pinUsedTables() : Futures.DONE;
+    private LoopFuture<Void> commitInTwoParts(ShardTransactions rows, boolean confirmsFirst) {
+        LoopFuture<Void> pinning = confirmsFirst ? getSchemaChanges().pinUsedTables() : LoopFuture.DONE;
         return pinning.thenCompose(_ -> rows.prepareCommit())
                 .thenCompose(_ -> session.cancellation()
                         .runUninterruptibly(() -> confirmsFirst
@@ -380,13 +379,13 @@ public final class Transaction {
                                                 "the transaction's row changes", this::confirmProvisionalChanges))));
     }
 
-    private CompletableFuture<Void> confirmProvisionalChanges() {
+    private LoopFuture<Void> confirmProvisionalChanges() {
         // Even a confirmation that fails may take effect, and a compensation would then drop the only remaining table.
         getSchemaChanges().discardCompensations();
         return provisionalChanges.confirm();
     }
 
-    private CompletableFuture<Void> commitWrites() {
+    private LoopFuture<Void> commitWrites() {
         ShardTransactions committed = requireNonNull(writes);
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().writes();
@@ -394,11 +393,11 @@ public final class Transaction {
         return Futures.call(() -> committed.commit(isInBlock)).thenCompose(_ -> {
             writes = null;
             meter.finish(session.lane().loop(), startNanos);
-            return session.settings().isPerKey() ? session.token().awaitVisibility() : Futures.DONE;
+            return session.settings().isPerKey() ? session.token().awaitVisibility() : LoopFuture.DONE;
         });
     }
 
-    private CompletableFuture<Void> finish(boolean isCommitted) {
+    private LoopFuture<Void> finish(boolean isCommitted) {
         finishListener.run();
         session.parameters().finishTransaction(isCommitted);
         isolation.reset();
@@ -411,7 +410,7 @@ public final class Transaction {
         hasCommittedEarly = false;
         hasCommittedSchema = false;
         isContinuedByQuery = false;
-        CompletableFuture<Void> release = tableLocks.releaseAll();
+        LoopFuture<Void> release = tableLocks.releaseAll();
         return release.isDone()
                 ? session.releaseTransactionLocks()
                 : release.thenCompose(_ -> session.releaseTransactionLocks());

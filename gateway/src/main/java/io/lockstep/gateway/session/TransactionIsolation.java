@@ -1,10 +1,10 @@
 package io.lockstep.gateway.session;
 
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.SessionCommand.Isolation;
 import io.lockstep.sql.plan.SessionCommand.TransactionModes;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The modes of a session's current transaction, the accesses that they allow, and the cut that it may hold. */
@@ -88,7 +88,7 @@ public final class TransactionIsolation {
     }
 
     /** Returns the cut for a statement to read at. Pass it to {@link #releaseSnapshot} afterwards. */
-    public CompletableFuture<Snapshot> acquireSnapshot(boolean isLatest) {
+    public LoopFuture<Snapshot> acquireSnapshot(boolean isLatest) {
         if (snapshot != null) {
             if (!session.token().isCoveredBy(snapshot.cut())) {
                 throw new SqlException(
@@ -97,7 +97,7 @@ public final class TransactionIsolation {
                                         + ", which this transaction holds")
                         .withHint("Set the token before the transaction's first read.");
             }
-            return CompletableFuture.completedFuture(snapshot);
+            return LoopFuture.completedFuture(snapshot);
         }
         return Snapshot.acquire(session, isLatest).thenApply(acquired -> {
             snapshot = holdsOneCut() ? acquired : null;

@@ -3,11 +3,11 @@ package io.lockstep.gateway.statement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.ConstraintCheck;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.ScramVerifier;
 import io.lockstep.protocol.layout.ViewQueryValidator;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -17,17 +17,16 @@ import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.plan.Command;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 
 /** The statements that the controller applies: schema changes, rebuilds, users and cluster settings. */
 final class AdminCommands {
     private AdminCommands() {}
 
-    static CompletableFuture<Void> changeSchema(Session session, Catalog catalog, Command.Ddl ddl) {
+    static LoopFuture<Void> changeSchema(Session session, Catalog catalog, Command.Ddl ddl) {
         ddl.notices().forEach(session::sendNotice);
         CatalogChange change = ddl.change();
         if (change == null) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         if (change instanceof CatalogChange.DropUser(String name) && name.equals(session.user())) {
             throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
@@ -42,16 +41,16 @@ final class AdminCommands {
                                 check -> readsOwnWrites -> ConstraintCheck.checkRows(session, check, readsOwnWrites)));
     }
 
-    static CompletableFuture<Void> refreshView(Session session, int viewId) {
+    static LoopFuture<Void> refreshView(Session session, int viewId) {
         if (session.transaction().hasUnpublishedSchema()
                 && session.lane().cluster().metadata().catalog().findView(viewId) == null) {
-            return Futures.DONE; // COMMIT builds it.
+            return LoopFuture.DONE; // COMMIT builds it.
         }
         return session.changeSchema(
                 (onEffective, onError) -> session.lane().controller().rebuild(viewId, onEffective, onError));
     }
 
-    static CompletableFuture<Void> defineUser(Session session, Catalog catalog, Command.DefineUser user) {
+    static LoopFuture<Void> defineUser(Session session, Catalog catalog, Command.DefineUser user) {
         if (user.isNew()
                 || user.privilege() != null
                 || !user.name().equals(session.user())
@@ -75,7 +74,7 @@ final class AdminCommands {
         return changeSchema(session, catalog, new Command.Ddl(change, List.of(), List.of()));
     }
 
-    static CompletableFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {
+    static LoopFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {
         session.transaction().checkOutsideBlock("ALTER SYSTEM");
         return session.call((onDone, onError) -> session.lane()
                 .controller()

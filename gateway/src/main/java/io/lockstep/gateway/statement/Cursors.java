@@ -8,6 +8,7 @@ import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.copy.CopyEncoder;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -21,7 +22,6 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** The statements that consume a query other than by sending all its rows: cursors and {@code COPY TO}. */
 final class Cursors {
@@ -30,7 +30,7 @@ final class Cursors {
     private Cursors() {}
 
     /** Starts the query of {@code statement}, after queueing the lock of FOR UPDATE, which travels with its read. */
-    static CompletableFuture<RowSource> openQuery(Session session, CompiledStatement statement, Portal portal) {
+    static LoopFuture<RowSource> openQuery(Session session, CompiledStatement statement, Portal portal) {
         WritePlan.Lock lock =
                 requireNonNull(CompiledStatement.findQuery(statement.command())).lock();
         if (lock == null) {
@@ -46,12 +46,12 @@ final class Cursors {
                 });
     }
 
-    static CompletableFuture<Void> declare(
+    static LoopFuture<Void> declare(
             Session session, StatementRegistry registry, Command.DeclareCursor command, Portal declaration) {
         if (!command.isHoldable()) {
             session.transaction().checkInBlock("DECLARE CURSOR");
         }
-        CompletableFuture<RowSource> source =
+        LoopFuture<RowSource> source =
                 openQuery(session, declaration.statement().compiled(), declaration);
         // Reading later would outlive the transaction's cut, or see the transaction's later writes.
         if (command.isHoldable()
@@ -79,8 +79,7 @@ final class Cursors {
         });
     }
 
-    static CompletableFuture<Void> fetch(
-            Session session, Portal cursor, SessionCommand.Fetch command, Portal destination) {
+    static LoopFuture<Void> fetch(Session session, Portal cursor, SessionCommand.Fetch command, Portal destination) {
         ResultCursor rows = cursor.cursor();
         if (rows == null
                 || (!command.isMove()
@@ -101,8 +100,7 @@ final class Cursors {
                         CommandTags.writeCompletion(session.output(), command.isMove() ? "MOVE" : "FETCH", rowCount));
     }
 
-    static CompletableFuture<Void> subscribe(
-            Session session, Portal portal, Catalog catalog, Command.Subscribe command) {
+    static LoopFuture<Void> subscribe(Session session, Portal portal, Catalog catalog, Command.Subscribe command) {
         session.transaction().checkOutsideBlock("SUBSCRIBE");
         return session.token().awaitCoverage(session.settings().readsLatest()).thenCompose(_ -> {
             ChangeFeed feed = new ChangeFeed(session, catalog, command);
@@ -110,7 +108,7 @@ final class Cursors {
         });
     }
 
-    static CompletableFuture<Void> copyOut(
+    static LoopFuture<Void> copyOut(
             Session session, Portal portal, CopyOptions options, List<ResultColumn> columns, RowSource source) {
         ResultCursor rows = new ResultCursor(source, "COPY");
         portal.setCursor(rows);

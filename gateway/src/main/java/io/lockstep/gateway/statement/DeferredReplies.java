@@ -5,6 +5,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.WriteOutcome;
 import io.lockstep.pgwire.OutputBuffer;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.Computation;
 import io.lockstep.runtime.work.WorkMeter;
@@ -14,7 +15,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -75,7 +75,7 @@ final class DeferredReplies {
      *
      * @param isImplicitCommit whether a failure must also fail the last statement, which would otherwise look committed
      */
-    CompletableFuture<Void> writeAfter(CompletableFuture<Void> request, boolean isImplicitCommit) {
+    LoopFuture<Void> writeAfter(LoopFuture<Void> request, boolean isImplicitCommit) {
         if (replies.isEmpty()) {
             return request;
         }
@@ -98,7 +98,7 @@ final class DeferredReplies {
     }
 
     /** The writes may have committed, so a cancellation does not stop this. */
-    private CompletableFuture<Void> encodeAndWriteReplies(int replyCount) {
+    private LoopFuture<Void> encodeAndWriteReplies(int replyCount) {
         List<Supplier<ByteWriter>> encoders = replies.subList(0, replyCount).stream()
                 .map(this::createRowsEncoder)
                 .toList();
@@ -107,14 +107,14 @@ final class DeferredReplies {
         List<ByteWriter> rows = WorkMeter.tryWithinBudget(encoding);
         if (rows != null) {
             writeReplies(replyCount, rows);
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         SessionMemory.Allocation memory = session.connection().memory().createAllocation("the returned rows");
         return Futures.call(() -> {
                     memory.resize(replies.subList(0, replyCount).stream()
                             .mapToLong(reply -> reply.outcome.sumReturnedBytes())
                             .sum());
-                    CompletableFuture<List<ByteWriter>> encoded = new CompletableFuture<>();
+                    LoopFuture<List<ByteWriter>> encoded = new LoopFuture<>();
                     var _ = Computation.start(
                             session.lane().loop(), encoding, encoded::complete, encoded::completeExceptionally);
                     return encoded;

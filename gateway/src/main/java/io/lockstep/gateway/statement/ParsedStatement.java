@@ -6,6 +6,7 @@ import io.lockstep.gateway.query.SystemViews;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
@@ -21,7 +22,6 @@ import io.lockstep.sql.system.SystemCatalog;
 import io.lockstep.sql.type.SqlType;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax of one statement, with its most recent compilation. The sessions of one event loop share it. */
@@ -86,10 +86,10 @@ public final class ParsedStatement {
     }
 
     /** Binds this statement to {@code catalog} and the session's time zone. */
-    CompletableFuture<CompiledStatement> compile(Session session, Catalog catalog) {
+    LoopFuture<CompiledStatement> compile(Session session, Catalog catalog) {
         CompiledStatement cached = findCompiled(session, catalog);
         if (cached != null) {
-            return CompletableFuture.completedFuture(cached);
+            return LoopFuture.completedFuture(cached);
         }
         ZoneId timeZone = session.settings().timeZone();
         long timestamp = session.transaction().getTimestamp();

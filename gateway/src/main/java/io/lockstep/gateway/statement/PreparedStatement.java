@@ -5,6 +5,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
@@ -13,7 +14,6 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A statement as one client has prepared it. Its parameter and result types stay fixed across schema changes. */
@@ -83,7 +83,7 @@ public final class PreparedStatement {
         return current == null ? null : adoptCompiled(current);
     }
 
-    CompletableFuture<CompiledStatement> recompile(Session session, Catalog catalog) {
+    LoopFuture<CompiledStatement> recompile(Session session, Catalog catalog) {
         return parsed.compile(session, catalog).thenApply(this::adoptCompiled);
     }
 

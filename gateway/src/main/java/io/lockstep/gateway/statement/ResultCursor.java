@@ -5,6 +5,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.pgwire.OutputBuffer;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
@@ -14,7 +15,6 @@ import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** Sends the rows of a source to the client in portions, no faster than the client reads them. */
@@ -51,12 +51,12 @@ final class ResultCursor {
         return command;
     }
 
-    CompletableFuture<Long> sendRows(Session session, long maxRowCount, BiConsumer<ByteWriter, Object[]> encoder) {
+    LoopFuture<Long> sendRows(Session session, long maxRowCount, BiConsumer<ByteWriter, Object[]> encoder) {
         return sendRows(session, maxRowCount, (messages, row, _) -> encoder.accept(messages, row));
     }
 
     /** Sends up to {@code maxRowCount} rows, and returns their number. {@code encoder} may run off the loop. */
-    CompletableFuture<Long> sendRows(Session session, long maxRowCount, RowEncoder encoder) {
+    LoopFuture<Long> sendRows(Session session, long maxRowCount, RowEncoder encoder) {
         if (hasFailed) {
             throw new SqlException(SqlState.INVALID_CURSOR_STATE, "the cursor has failed earlier");
         }
@@ -84,7 +84,7 @@ final class ResultCursor {
     }
 
     /** Sends at least one row of the page, and stops when the output is full or the work budget is used up. */
-    private CompletableFuture<Void> sendPage(Session session, long maxRowCount, RowEncoder encoder) {
+    private LoopFuture<Void> sendPage(Session session, long maxRowCount, RowEncoder encoder) {
         session.recordProgress();
         OutputBuffer output = session.connection().output();
         RowPage rows = page;

@@ -2,11 +2,11 @@ package io.lockstep.gateway.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RouteDescriber;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.settings.Setting;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.sql.plan.Command;
@@ -14,7 +14,6 @@ import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ final class SessionCommands {
     private SessionCommands() {}
 
     /** Executes a command that returns no rows, other than COMMIT. */
-    static CompletableFuture<?> execute(Session session, StatementRegistry registry, SessionCommand command) {
+    static LoopFuture<?> execute(Session session, StatementRegistry registry, SessionCommand command) {
         Transaction transaction = session.transaction();
         switch (command) {
             case SessionCommand.Begin begin -> transaction.begin(begin.modes());
@@ -69,7 +68,7 @@ final class SessionCommands {
             case SessionCommand.Commit _, SessionCommand.Show _, SessionCommand.Fetch _ ->
                 throw new IllegalArgumentException("unexpected command " + command);
         }
-        return Futures.DONE;
+        return LoopFuture.DONE;
     }
 
     static void warnIfOutsideBlock(Session session) {
@@ -86,20 +85,19 @@ final class SessionCommands {
         return columnNames.map(column -> ResultColumn.of(column, SqlType.TEXT)).toList();
     }
 
-    static CompletableFuture<RowSource> show(Session session, String name, @Nullable Command previousCommand) {
+    static LoopFuture<RowSource> show(Session session, String name, @Nullable Command previousCommand) {
         if (name.equals(ALL)) {
-            return CompletableFuture.completedFuture(
-                    RowSource.of(session.settings().listValues()));
+            return LoopFuture.completedFuture(RowSource.of(session.settings().listValues()));
         }
-        CompletableFuture<String> text = name.equals("lockstep.route")
-                ? CompletableFuture.completedFuture(
+        LoopFuture<String> text = name.equals("lockstep.route")
+                ? LoopFuture.completedFuture(
                         RouteDescriber.describeRoute(session.lane().cluster().metadata(), previousCommand))
                 : session.parameters().fetch(name);
         return text.thenApply(value -> RowSource.of(List.<Object[]>of(new Object[] {value})));
     }
 
     /** Keeps the token: a pool's next user may see newer data than it needs, but never older. */
-    private static CompletableFuture<?> discardAll(Session session, StatementRegistry registry) {
+    private static LoopFuture<?> discardAll(Session session, StatementRegistry registry) {
         session.transaction().checkOutsideBlock("DISCARD ALL");
         registry.closePortals(true);
         registry.closeNamedStatements();

@@ -14,6 +14,7 @@ import io.lockstep.gateway.write.WriteOutcome;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -30,7 +31,6 @@ import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,7 @@ public final class StatementExecutor {
     }
 
     /** Runs or continues {@code portal}. A {@code maxRowCount} of 0 means no limit. */
-    public CompletableFuture<Void> execute(Portal portal, int maxRowCount) {
+    public LoopFuture<Void> execute(Portal portal, int maxRowCount) {
         long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? ResultCursor.ALL_ROWS : maxRowCount;
         Command command = portal.statement().compiled().command();
         portal.statement().checkTransactionState(transaction);
@@ -78,7 +78,7 @@ public final class StatementExecutor {
     }
 
     /** Runs a statement of the simple protocol, where a write describes its result only if it succeeds. */
-    public CompletableFuture<Void> describeAndExecute(Portal portal) {
+    public LoopFuture<Void> describeAndExecute(Portal portal) {
         if (portal.statement().compiled().command() instanceof Command.Write) {
             portal.markUndescribed();
         } else if (portal.statement().returnsRows()) {
@@ -88,16 +88,16 @@ public final class StatementExecutor {
     }
 
     /** Runs the queued writes, without committing them, and writes their replies. */
-    public CompletableFuture<Void> flushWrites() {
-        return replies.isEmpty() ? Futures.DONE : replies.writeAfter(transaction.flush(), false);
+    public LoopFuture<Void> flushWrites() {
+        return replies.isEmpty() ? LoopFuture.DONE : replies.writeAfter(transaction.flush(), false);
     }
 
-    public CompletableFuture<Void> flushWritesIfFull() {
-        return replies.isFull() ? flushWrites() : Futures.DONE;
+    public LoopFuture<Void> flushWritesIfFull() {
+        return replies.isFull() ? flushWrites() : LoopFuture.DONE;
     }
 
     /** Ends a request: commits an implicit transaction, or brings a block up to date. */
-    public CompletableFuture<Void> sync() {
+    public LoopFuture<Void> sync() {
         return transaction.isInBlock() ? flushWrites() : replies.writeAfter(transaction.commit(), true);
     }
 
@@ -107,7 +107,7 @@ public final class StatementExecutor {
     }
 
     /** Binds the statement to the schema that it has to run under. */
-    private CompletableFuture<Void> start(Portal portal, long rowLimit) {
+    private LoopFuture<Void> start(Portal portal, long rowLimit) {
         Catalog catalog = transaction.getCatalog();
         CompiledStatement cached = portal.statement().findCompiled(session, catalog);
         return cached != null
@@ -117,7 +117,7 @@ public final class StatementExecutor {
                         .thenCompose(statement -> startCompiled(statement, portal, rowLimit));
     }
 
-    private CompletableFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
+    private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
         if (!transaction.hasUnpublishedSchema() || !statement.accessesRows()) {
             return run(statement, portal, rowLimit);
@@ -134,7 +134,7 @@ public final class StatementExecutor {
     }
 
     /** Runs the statement, and starts it again if its plan is stale or its cut expires before it has had any effect. */
-    private CompletableFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
+    private LoopFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
         if (!statement.catalog().tableLocks().isEmpty()
                 || transaction.provisionalChanges().isActive()) {
             TableLock conflict = checkTableLocks(statement);
@@ -143,8 +143,8 @@ public final class StatementExecutor {
             }
         }
         long progress = session.progress();
-        CompletableFuture<Void> outcome = dispatch(statement, portal, rowLimit);
-        if (Futures.hasSucceeded(outcome)) {
+        LoopFuture<Void> outcome = dispatch(statement, portal, rowLimit);
+        if (outcome.hasSucceeded()) {
             return outcome;
         }
         return outcome.exceptionallyCompose(failure -> {
@@ -164,7 +164,7 @@ public final class StatementExecutor {
                 return outcome;
             }
             portal.close();
-            CompletableFuture<?> readiness =
+            LoopFuture<?> readiness =
                     isStale ? session.awaitCatalogAfter(statement.catalog().version()) : advancePastExpiredCut();
             return readiness.thenCompose(_ -> start(portal, rowLimit));
         });
@@ -201,7 +201,7 @@ public final class StatementExecutor {
                 && Futures.hasSqlState(failure, SqlState.SNAPSHOT_TOO_OLD);
     }
 
-    private CompletableFuture<Void> advancePastExpiredCut() {
+    private LoopFuture<Void> advancePastExpiredCut() {
         if (firstCutExpiryNanos == null) {
             firstCutExpiryNanos = session.lane().loop().nowNanos();
         }
@@ -211,7 +211,7 @@ public final class StatementExecutor {
                         .addCut(session.lane().cluster().latestCut().number()));
     }
 
-    private CompletableFuture<Void> dispatch(CompiledStatement statement, Portal portal, long rowLimit) {
+    private LoopFuture<Void> dispatch(CompiledStatement statement, Portal portal, long rowLimit) {
         String tag = statement.bound().tag();
         if (!(statement.command() instanceof SessionCommand)) {
             previousCommand = statement.command();
@@ -242,8 +242,7 @@ public final class StatementExecutor {
                         portal,
                         tag,
                         rowLimit,
-                        CompletableFuture.completedFuture(
-                                RowSource.of(Explainer.explain(session, explain.statement()))));
+                        LoopFuture.completedFuture(RowSource.of(Explainer.explain(session, explain.statement()))));
             case Command.Execute execute ->
                 bindArguments(execute, portal).thenCompose(target -> start(target, ResultCursor.ALL_ROWS));
             case Command.Subscribe subscribe -> Cursors.subscribe(session, portal, statement.catalog(), subscribe);
@@ -256,17 +255,17 @@ public final class StatementExecutor {
         };
     }
 
-    private CompletableFuture<Void> executeQuery(CompiledStatement statement, Portal portal, long rowLimit) {
+    private LoopFuture<Void> executeQuery(CompiledStatement statement, Portal portal, long rowLimit) {
         if (statement.isEmpty()) {
             BackendMessages.writeEmptyQueryResponse(session.output());
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         EventLoop loop = session.lane().loop();
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().reads();
         long startNanos = meter.start(loop);
         PageRead pageRead = rowLimit == ResultCursor.ALL_ROWS ? statement.pageRead() : null;
-        CompletableFuture<Void> outcome = pageRead == null
+        LoopFuture<Void> outcome = pageRead == null
                 ? null
                 : pageRead.tryExecute(session, portal.parameters(), portal.formats(), readAhead);
         if (outcome != null
@@ -280,7 +279,7 @@ public final class StatementExecutor {
             outcome = sendResult(
                     portal, statement.bound().tag(), rowLimit, Cursors.openQuery(session, statement, portal));
         }
-        if (!Futures.hasSucceeded(outcome)) {
+        if (!outcome.hasSucceeded()) {
             return outcome.thenRun(() -> meter.finish(loop, startNanos));
         }
         meter.finish(loop, startNanos);
@@ -307,10 +306,10 @@ public final class StatementExecutor {
         readAhead = reads;
     }
 
-    private CompletableFuture<Void> finishWrite(Portal portal, String tag, WriteOutcome outcome, long rowLimit) {
+    private LoopFuture<Void> finishWrite(Portal portal, String tag, WriteOutcome outcome, long rowLimit) {
         if (rowLimit == ResultCursor.ALL_ROWS) {
             replies.add(portal, tag, outcome);
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         return sendResult(
                 portal,
@@ -320,7 +319,7 @@ public final class StatementExecutor {
                         .thenApply(_ -> RowSource.of(outcome.decodeReturnedRows())));
     }
 
-    private CompletableFuture<Void> commit() {
+    private LoopFuture<Void> commit() {
         if (transaction.isFailed()) {
             return completeWithTag("ROLLBACK", transaction.rollBack());
         }
@@ -328,15 +327,14 @@ public final class StatementExecutor {
         return completeWithTag("COMMIT", replies.writeAfter(transaction.commit(), false));
     }
 
-    private CompletableFuture<Void> sendResult(
-            Portal portal, String tag, long rowLimit, CompletableFuture<RowSource> result) {
+    private LoopFuture<Void> sendResult(Portal portal, String tag, long rowLimit, LoopFuture<RowSource> result) {
         return result.thenCompose(rows -> {
             portal.setCursor(new ResultCursor(rows, tag));
             return sendRows(portal, rowLimit);
         });
     }
 
-    private CompletableFuture<Void> sendRows(Portal portal, long rowLimit) {
+    private LoopFuture<Void> sendRows(Portal portal, long rowLimit) {
         ResultCursor cursor = portal.cursor();
         if (!portal.statement().returnsRows()) {
             throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
@@ -344,7 +342,7 @@ public final class StatementExecutor {
         if (cursor == null) {
             CommandTags.writeCompletion(
                     session.output(), portal.statement().compiled().bound().tag(), 0);
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         return cursor.sendRows(session, rowLimit, portal.createRowEncoder(session))
                 .thenAccept(rowCount -> {
@@ -356,11 +354,11 @@ public final class StatementExecutor {
                 });
     }
 
-    private CompletableFuture<Void> completeWithTag(String tag, CompletableFuture<?> outcome) {
+    private LoopFuture<Void> completeWithTag(String tag, LoopFuture<?> outcome) {
         return outcome.thenRun(() -> BackendMessages.writeCommandComplete(session.output(), tag));
     }
 
-    private CompletableFuture<Portal> bindArguments(Command.Execute execute, Portal caller) {
+    private LoopFuture<Portal> bindArguments(Command.Execute execute, Portal caller) {
         PreparedStatement target = registry.getStatement(execute.name());
         List<SqlType> types = target.parameterTypes();
         if (execute.arguments().size() != types.size()) {

@@ -5,6 +5,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.SessionMemory;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.plan.Command;
@@ -16,7 +17,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The prepared statements and portals of one session. The empty name denotes the unnamed ones. */
@@ -51,10 +51,10 @@ public final class StatementRegistry {
         return cache.parse(sql, declaredTypes);
     }
 
-    public CompletableFuture<ParsedStatement> startParsing(String sql, List<SqlType> declaredTypes) {
+    public LoopFuture<ParsedStatement> startParsing(String sql, List<SqlType> declaredTypes) {
         ParsedStatement cached = cache.find(sql, declaredTypes);
         if (cached != null) {
-            return CompletableFuture.completedFuture(cached);
+            return LoopFuture.completedFuture(cached);
         }
         long textBytes = Values.estimateValueBytes(sql);
         memory.reserve(textBytes, "the text of a statement");
@@ -63,8 +63,8 @@ public final class StatementRegistry {
     }
 
     /** Prepares {@code parsed} once this node has every schema change that the session's token may reflect. */
-    public CompletableFuture<PreparedStatement> prepareWhenCurrent(ParsedStatement parsed) {
-        CompletableFuture<PreparedStatement> attempt = prepare(parsed);
+    public LoopFuture<PreparedStatement> prepareWhenCurrent(ParsedStatement parsed) {
+        LoopFuture<PreparedStatement> attempt = prepare(parsed);
         if (!session.token().isAheadOfNode()) {
             return attempt;
         }
@@ -75,12 +75,12 @@ public final class StatementRegistry {
                         mustWait -> mustWait ? session.token().awaitNode().thenCompose(_ -> prepare(parsed)) : attempt);
     }
 
-    public CompletableFuture<PreparedStatement> prepare(ParsedStatement parsed) {
-        CompletableFuture<CompiledStatement> compiled =
+    public LoopFuture<PreparedStatement> prepare(ParsedStatement parsed) {
+        LoopFuture<CompiledStatement> compiled =
                 parsed.compile(session, session.transaction().getCatalog());
         if (session.transaction().isFailed()) {
-            compiled = compiled.exceptionallyCompose(
-                    _ -> CompletableFuture.failedFuture(new SqlException(Transaction.FAILED)));
+            compiled =
+                    compiled.exceptionallyCompose(_ -> LoopFuture.failedFuture(new SqlException(Transaction.FAILED)));
         }
         return compiled.thenApply(result -> createStatement(parsed, result));
     }

@@ -10,6 +10,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ final class BulkWriter {
     private long committedRowCount;
     private long pendingBytes;
     private @Nullable SqlError error;
-    private CompletableFuture<Void> nextReply = new CompletableFuture<>();
+    private LoopFuture<Void> nextReply = new LoopFuture<>();
 
     /** Consecutive rows of one shard key value stay in one batch until it has {@code maxRunBytes}. */
     BulkWriter(Session session, PreparedWrite write, Object[] parameters, long maxRunBytes) {
@@ -77,7 +77,7 @@ final class BulkWriter {
         return committedRowCount;
     }
 
-    CompletableFuture<Void> addRow(byte[] shardKey, Object[] row) {
+    LoopFuture<Void> addRow(byte[] shardKey, Object[] row) {
         int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
         ParameterBatch batch = openBatches[shardId];
         if (batch != null
@@ -98,7 +98,7 @@ final class BulkWriter {
     }
 
     /** Waits for all pending rows if they are wide, or if the node is short of memory. */
-    private CompletableFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, Object[] row) {
+    private LoopFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, Object[] row) {
         long previousBytes = batch.sizeBytes();
         batch.add(shardKey, row);
         pendingBytes += batch.sizeBytes() - previousBytes;
@@ -106,15 +106,15 @@ final class BulkWriter {
                         || (pendingBytes > MIN_FLUSH_BYTES
                                 && session.connection().memory().isScarce(batch.sizeBytes()))
                 ? finish()
-                : Futures.DONE;
+                : LoopFuture.DONE;
     }
 
-    CompletableFuture<Void> finish() {
+    LoopFuture<Void> finish() {
         IntStream.range(0, openBatches.length).forEach(this::sealBatch);
         return awaitRepliesWhile(() -> !busyShards.isEmpty());
     }
 
-    <T> CompletableFuture<T> abort(SqlError cause) {
+    <T> LoopFuture<T> abort(SqlError cause) {
         error = PartialCommits.chooseError(error, cause);
         return Futures.repeatWhile(() -> !busyShards.isEmpty(), () -> nextReply).thenApply(_ -> {
             SqlError finalError = requireNonNull(error);
@@ -125,7 +125,7 @@ final class BulkWriter {
         });
     }
 
-    private CompletableFuture<Void> awaitRepliesWhile(BooleanSupplier condition) {
+    private LoopFuture<Void> awaitRepliesWhile(BooleanSupplier condition) {
         return Futures.repeatWhile(
                 () -> {
                     if (error != null) {
@@ -205,7 +205,7 @@ final class BulkWriter {
         return true;
     }
 
-    private CompletableFuture<Void> replan(long staleVersion) {
+    private LoopFuture<Void> replan(long staleVersion) {
         return session.transaction()
                 .tableLocks()
                 .awaitWritableCatalog(staleVersion, write)
@@ -222,8 +222,8 @@ final class BulkWriter {
         busyShards.clear(batch.shardId);
         pendingBytes -= batch.rows.sizeBytes();
         sendQueuedBatches();
-        CompletableFuture<Void> reply = nextReply;
-        nextReply = new CompletableFuture<>();
+        LoopFuture<Void> reply = nextReply;
+        nextReply = new LoopFuture<>();
         reply.complete(null);
     }
 
@@ -232,7 +232,7 @@ final class BulkWriter {
                 || failure.sqlState().equals(SqlState.INSUFFICIENT_RESOURCES);
     }
 
-    private CompletableFuture<Void> awaitViews(Batch batch) {
+    private LoopFuture<Void> awaitViews(Batch batch) {
         return session.cancellation()
                 .awaitCompletion(
                         session.lane().bulkWritePacer().admit(IntSet.of(write.tableId()), batch.rows.sizeBytes()));

@@ -9,12 +9,12 @@ import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.pgwire.CopyInHandler;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.pgwire.copy.CopyDecoder;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.CopyOptions;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** One execution of {@code COPY FROM STDIN}. The connection is read only while the writer can take more rows. */
 public final class CopyIn implements CopyInHandler {
@@ -24,8 +24,8 @@ public final class CopyIn implements CopyInHandler {
     private final RowStreamWriter writer;
     private final LoopShare loopShare;
     private final SessionMemory.Allocation inputMemory;
-    private final CompletableFuture<Void> input = new CompletableFuture<>();
-    private CompletableFuture<Void> pendingStep = Futures.DONE;
+    private final LoopFuture<Void> input = new LoopFuture<>();
+    private LoopFuture<Void> pendingStep = LoopFuture.DONE;
     private boolean isInputFinished;
 
     private CopyIn(Session session, CopyDecoder decoder, RowStreamWriter writer) {
@@ -36,8 +36,7 @@ public final class CopyIn implements CopyInHandler {
         this.loopShare = new LoopShare(session);
     }
 
-    public static CompletableFuture<WriteOutcome> execute(
-            Session session, Command.CopyFrom command, PreparedWrite insert) {
+    public static LoopFuture<WriteOutcome> execute(Session session, Command.CopyFrom command, PreparedWrite insert) {
         String tableName = session.transaction()
                 .getCatalog()
                 .getTable(command.insert().plan().tableId())
@@ -50,7 +49,7 @@ public final class CopyIn implements CopyInHandler {
         CopyIn copy = new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0]));
         session.cancellation().throwIfCancelled();
         session.recordProgress();
-        CompletableFuture<Void> input = session.cancellation()
+        LoopFuture<Void> input = session.cancellation()
                 .addListener(
                         copy.input,
                         () -> copy.onCopyFail(new SqlException(
@@ -90,12 +89,11 @@ public final class CopyIn implements CopyInHandler {
 
     /** Sets {@link #pendingStep} to decode and write the next row. Returns false if there is none yet. */
     private boolean startNextRow() {
-        CompletableFuture<Optional<Object[]>> row =
-                SessionWork.compute(session, () -> Optional.ofNullable(decoder.readRow()));
-        if (Futures.hasSucceeded(row) && row.resultNow().isEmpty()) {
+        LoopFuture<Optional<Object[]>> row = SessionWork.compute(session, () -> Optional.ofNullable(decoder.readRow()));
+        if (row.hasSucceeded() && row.resultNow().isEmpty()) {
             return false;
         }
-        pendingStep = row.thenCompose(decoded -> decoded.map(writer::addRow).orElse(Futures.DONE));
+        pendingStep = row.thenCompose(decoded -> decoded.map(writer::addRow).orElse(LoopFuture.DONE));
         return true;
     }
 
@@ -103,11 +101,11 @@ public final class CopyIn implements CopyInHandler {
     private void writeDecodedRows() {
         session.cancellation().throwIfCancelled();
         while (startNextRow()) {
-            if (Futures.hasSucceeded(pendingStep)) {
+            if (pendingStep.hasSucceeded()) {
                 pendingStep = loopShare.finishStep(WorkMeter.BUDGET_UNITS
                         / session.lane().resources().tuning().copySliceRows());
             }
-            if (!Futures.hasSucceeded(pendingStep)) {
+            if (!pendingStep.hasSucceeded()) {
                 session.connection().setCopyPaused(true);
                 Futures.addCallback(pendingStep.thenRun(this::writeDecodedRows), failure -> {
                     if (failure != null) {

@@ -10,6 +10,7 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
@@ -29,7 +30,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     /** Stores the computed parameters into the last elements of {@code context.parameters()}. */
     private interface ParameterComputation {
-        CompletableFuture<Void> compute(StatementContext context);
+        LoopFuture<Void> compute(StatementContext context);
     }
 
     private final Command.Write command;
@@ -90,7 +90,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     /** Queues the statement in the session's transaction. */
-    public CompletableFuture<WriteOutcome> execute(Session session, Object[] parameters) {
+    public LoopFuture<WriteOutcome> execute(Session session, Object[] parameters) {
         session.transaction().isolation().recordWrite();
         if (source != null) {
             return source.open(session, parameters)
@@ -101,8 +101,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
             ShardKeyUpdate update = shardKeyUpdateFactory.apply(allParameters.length);
             return computeParameters(session, allParameters).thenCompose(_ -> update.execute(session, allParameters));
         }
-        CompletableFuture<Void> computed = computeParameters(session, allParameters);
-        CompletableFuture<WriteOutcome> queued = hasComputedShardKey
+        LoopFuture<Void> computed = computeParameters(session, allParameters);
+        LoopFuture<WriteOutcome> queued = hasComputedShardKey
                 ? computed.thenCompose(_ -> computeShardKey(session, allParameters))
                         .thenApply(key -> enqueueCall(session, key, allParameters))
                 : computed.thenApply(_ -> enqueueCall(
@@ -172,13 +172,13 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return allParameters;
     }
 
-    CompletableFuture<Void> computeParameters(Session session, Object[] allParameters) {
+    LoopFuture<Void> computeParameters(Session session, Object[] allParameters) {
         return computation == null
-                ? Futures.DONE
+                ? LoopFuture.DONE
                 : Futures.call(() -> computation.compute(new StatementContext(session, allParameters)));
     }
 
-    CompletableFuture<ByteKey> computeShardKey(Session session, Object[] allParameters) {
+    LoopFuture<ByteKey> computeShardKey(Session session, Object[] allParameters) {
         return new StatementContext(session, allParameters).evaluateShardKey(shardKey);
     }
 
@@ -210,9 +210,9 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return !mayChangeImmutableKey || firstKeyChange != null;
     }
 
-    CompletableFuture<Void> checkKeyChanges(Session session, Object[] parameters) {
+    LoopFuture<Void> checkKeyChanges(Session session, Object[] parameters) {
         return firstKeyChange == null
-                ? Futures.DONE
+                ? LoopFuture.DONE
                 : firstKeyChange.collectRows(session, parameters).thenAccept(rows -> {
                     if (!rows.isEmpty()) {
                         throw new SqlException(

@@ -10,6 +10,7 @@ import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.TuningConfig;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.RowSource;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +82,7 @@ final class RowStreamWriter {
                 : tuning.blockBufferRows();
     }
 
-    CompletableFuture<WriteOutcome> writeAll(RowSource source) {
+    LoopFuture<WriteOutcome> writeAll(RowSource source) {
         LoopShare loopShare = new LoopShare(session);
         return RowSources.forEachPage(
                         session,
@@ -94,15 +94,15 @@ final class RowStreamWriter {
     }
 
     /** Adds a row. Wait for the result before adding the next. */
-    CompletableFuture<Void> addRow(Object[] sourceRow) {
+    LoopFuture<Void> addRow(Object[] sourceRow) {
         Object[] allParameters = write.extendParameters(parameters, sourceRow);
-        CompletableFuture<Void> computation = write.computeParameters(session, allParameters);
-        return Futures.hasSucceeded(computation)
+        LoopFuture<Void> computation = write.computeParameters(session, allParameters);
+        return computation.hasSucceeded()
                 ? routeRow(allParameters)
                 : computation.thenCompose(_ -> routeRow(allParameters));
     }
 
-    CompletableFuture<WriteOutcome> finish() {
+    LoopFuture<WriteOutcome> finish() {
         memory.release();
         BulkWriter bulk = bulkWriter;
         if (bulk == null) {
@@ -120,14 +120,12 @@ final class RowStreamWriter {
     }
 
     /** Waits for the batches in flight, then fails with {@code failure} and the number of committed rows. */
-    <T> CompletableFuture<T> abort(Throwable failure) {
+    <T> LoopFuture<T> abort(Throwable failure) {
         memory.release();
-        return bulkWriter == null
-                ? CompletableFuture.failedFuture(failure)
-                : bulkWriter.abort(Futures.toSqlError(failure));
+        return bulkWriter == null ? LoopFuture.failedFuture(failure) : bulkWriter.abort(Futures.toSqlError(failure));
     }
 
-    private CompletableFuture<Void> routeRow(Object[] allParameters) {
+    private LoopFuture<Void> routeRow(Object[] allParameters) {
         StatementContext context = new StatementContext(session, allParameters);
         return context.evaluate(() -> new RowKeys(
                         write.encodeShardKey(context),
@@ -135,7 +133,7 @@ final class RowStreamWriter {
                 .thenCompose(keys -> routeRow(allParameters, keys.shardKey(), keys.conflictKeyHash()));
     }
 
-    private CompletableFuture<Void> routeRow(Object[] allParameters, ByteKey shardKey, OptionalLong conflictKeyHash) {
+    private LoopFuture<Void> routeRow(Object[] allParameters, ByteKey shardKey, OptionalLong conflictKeyHash) {
         memory.resize(bufferedBytes
                 + (bulkWriter == null ? 0 : bulkWriter.pendingBytes())
                 + (upsertKeys == null ? 0 : upsertKeys.estimateBytes()));
@@ -155,7 +153,7 @@ final class RowStreamWriter {
         bufferedBytes += ShardStatement.estimateBytes(values);
         boolean defersBulkWrite = canStartBulkWrite() && (keepsKeysWhole || !write.canCheckKeyChanges());
         if (bufferedBytes < BUFFER_BYTES && (buffer.size() < maxBufferedRows || defersBulkWrite)) {
-            return Futures.DONE;
+            return LoopFuture.DONE;
         }
         if (canStartBulkWrite()) {
             return startBulkWrite();
@@ -179,7 +177,7 @@ final class RowStreamWriter {
     }
 
     /** Runs a bulk write whose key changes only the shards can find, so that their refusal precedes all its commits. */
-    private CompletableFuture<WriteOutcome> commitBufferInOneTransaction() {
+    private LoopFuture<WriteOutcome> commitBufferInOneTransaction() {
         Transaction transaction = session.transaction();
         transaction.isolation().checkSecondKey();
         session.recordProgress();
@@ -189,12 +187,12 @@ final class RowStreamWriter {
                 .thenCompose(outcome -> transaction.commitWritesEarly().thenApply(_ -> outcome));
     }
 
-    private CompletableFuture<Void> startBulkWrite() {
+    private LoopFuture<Void> startBulkWrite() {
         session.transaction().isolation().checkSecondKey();
         return write.checkKeyChanges(session, parameters).thenCompose(_ -> moveBufferToBulkWriter());
     }
 
-    private CompletableFuture<Void> moveBufferToBulkWriter() {
+    private LoopFuture<Void> moveBufferToBulkWriter() {
         session.recordProgress();
         if (keepsKeysWhole) {
             buffer.sort(Comparator.comparing(row -> row.shardKey.bytes(), Arrays::compareUnsigned));
@@ -209,7 +207,7 @@ final class RowStreamWriter {
                 .thenRun(buffer::clear);
     }
 
-    private CompletableFuture<WriteOutcome> finishInTransaction() {
+    private LoopFuture<WriteOutcome> finishInTransaction() {
         enqueueBuffer(true);
         if (openKeys != null) {
             List.copyOf(openKeys).forEach(key -> enqueueCall(key, new byte[0], false));
@@ -218,7 +216,7 @@ final class RowStreamWriter {
         // The keys commit separately, so a refusal by one shard must precede all commits.
         return session.settings().isPerKey() && (write.mayChangeImmutableKey() || keepsKeysWhole)
                 ? session.transaction().flush().thenApply(_ -> outcome)
-                : CompletableFuture.completedFuture(outcome);
+                : LoopFuture.completedFuture(outcome);
     }
 
     /** Makes one call of each run of equal keys, which keeps RETURNING rows in the order of the source. */

@@ -4,6 +4,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
@@ -13,7 +14,6 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs a {@code per_key} UPDATE that assigns the shard key as a DELETE that returns the updated rows, and an INSERT of
@@ -50,12 +50,12 @@ final class ShardKeyUpdate {
                         .noneMatch(key -> key.parentTableId() == update.tableId());
     }
 
-    CompletableFuture<WriteOutcome> execute(Session session, Object[] parameters) {
+    LoopFuture<WriteOutcome> execute(Session session, Object[] parameters) {
         return delete.computeShardKey(session, parameters)
                 .thenCompose(sourceKey -> moveRows(session, parameters, sourceKey));
     }
 
-    private CompletableFuture<WriteOutcome> moveRows(Session session, Object[] parameters, ByteKey sourceKey) {
+    private LoopFuture<WriteOutcome> moveRows(Session session, Object[] parameters, ByteKey sourceKey) {
         Transaction transaction = session.transaction();
         ShardCall deleteCall = delete.createCall(parameters);
         List<ShardCall> insertCalls = new ArrayList<>();
@@ -69,7 +69,7 @@ final class ShardKeyUpdate {
                         insertCalls.add(insert.createCall(insertParameters));
                         transaction.enqueue(destinationKey, insertCalls.getLast());
                         transaction.recordRowMove(sourceKey, destinationKey);
-                        return transaction.isQueueFull() ? transaction.flush() : Futures.DONE;
+                        return transaction.isQueueFull() ? transaction.flush() : LoopFuture.DONE;
                     });
                 }))
                 // A constraint violation must fail the statement before any key commits.

@@ -2,11 +2,11 @@ package io.lockstep.gateway.async;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class CancellationTest {
@@ -17,7 +17,7 @@ class CancellationTest {
 
     @Test
     void listenerOfARequestThatTheCancellationHasEndedDoesNotRun() {
-        CompletableFuture<Void> outer = new CompletableFuture<>();
+        LoopFuture<Void> outer = new LoopFuture<>();
         Futures.addCallback(
                 cancellation.addListener(outer, () -> abortedRequests.add("outer")), _ -> cancellation.reset());
         Futures.addCallback(startRequest("inner"), outer::completeExceptionally);
@@ -25,20 +25,20 @@ class CancellationTest {
         cancellation.cancel(CANCELLED);
 
         assertThat(abortedRequests).containsExactly("inner");
-        assertThat(Futures.toSqlError(outer.exceptionNow())).isEqualTo(CANCELLED);
+        assertThat(Futures.toSqlError(outer.failure())).isEqualTo(CANCELLED);
     }
 
     @Test
     void cancelledStatementStartsNoRequestUntilReset() {
         cancellation.cancel(CANCELLED);
-        assertThat(startRequest("first")).isCompletedExceptionally();
+        assertThat(startRequest("first").failure()).isNotNull();
 
         cancellation.reset();
 
-        assertThat(startRequest("second")).isNotDone();
+        assertThat(startRequest("second").isDone()).isFalse();
     }
 
-    private CompletableFuture<Void> startRequest(String name) {
+    private LoopFuture<Void> startRequest(String name) {
         return cancellation.start(_ -> () -> abortedRequests.add(name));
     }
 }

@@ -10,6 +10,8 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.MessageHandler;
 import io.lockstep.runtime.Network;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.async.TimeoutQueue;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.Consumer;
@@ -36,12 +38,45 @@ public final class RpcEndpoint {
 
     record KeepAliveResponse(boolean isWaiting) implements Message {}
 
-    private record PendingCall(
-            Consumer<Message> onResponse,
-            Runnable onKeepAlive,
-            long timeoutNanos,
-            Runnable onExpiry,
-            Cancellable timer) {}
+    private abstract class PendingCall extends TimeoutQueue.Entry implements Cancellable {
+        final Address destination;
+        final long timeoutNanos;
+        private long callId;
+
+        PendingCall(Address destination, long timeoutNanos) {
+            this.destination = destination;
+            this.timeoutNanos = timeoutNanos;
+        }
+
+        abstract void onResponse(Message response);
+
+        abstract void onNoResponse();
+
+        void onKeepAlive() {}
+
+        final void send(Message request) {
+            if (lastCallId == 0) {
+                // A well-known address can receive responses to the calls of an earlier process.
+                lastCallId = endpoint.loop().random().nextLong();
+            }
+            callId = ++lastCallId;
+            pendingCalls.put(callId, this);
+            timeouts.add(this, timeoutNanos);
+            endpoint.send(destination, new Request(callId, request));
+        }
+
+        @Override
+        protected final void onTimeout() {
+            pendingCalls.remove(callId);
+            onNoResponse();
+        }
+
+        @Override
+        public final void cancel() {
+            pendingCalls.remove(callId);
+            timeouts.remove(this);
+        }
+    }
 
     private record Responder(RpcEndpoint rpc, Address caller, long callId) implements Consumer<Message> {
         @Override
@@ -53,11 +88,13 @@ public final class RpcEndpoint {
     private final Long2ObjectMap<PendingCall> pendingCalls = new Long2ObjectOpenHashMap<>();
     private final RequestHandler handler;
     private final Endpoint endpoint;
+    private final TimeoutQueue timeouts;
     private long lastCallId;
 
     private RpcEndpoint(Function<MessageHandler, Endpoint> binder, RequestHandler handler) {
         this.handler = handler;
         this.endpoint = binder.apply(this::onMessage);
+        this.timeouts = new TimeoutQueue(endpoint.loop());
     }
 
     /** Binds a well-known address that serves requests and may also make calls. */
@@ -74,6 +111,26 @@ public final class RpcEndpoint {
         return endpoint;
     }
 
+    /** Sends {@code request} once. The result fails with an {@link RpcTimeoutException}, or when it is cancelled. */
+    public <R extends Message> LoopFuture<R> call(Address destination, RpcRequest<R> request, long timeoutNanos) {
+        LoopFuture<R> result = new LoopFuture<>();
+        PendingCall call = new PendingCall(destination, timeoutNanos) {
+            @Override
+            @SuppressWarnings("unchecked") // The request's type declares the type of its response.
+            void onResponse(Message response) {
+                result.complete((R) response);
+            }
+
+            @Override
+            void onNoResponse() {
+                result.completeExceptionally(new RpcTimeoutException(destination, timeoutNanos));
+            }
+        };
+        result.setOperation(call);
+        call.send(request);
+        return result;
+    }
+
     /** Sends {@code request} once. Unless the call is cancelled, exactly one of the callbacks runs. */
     public Cancellable call(
             Address destination, Message request, long timeoutNanos, Consumer<Message> onResponse, Runnable onTimeout) {
@@ -88,22 +145,24 @@ public final class RpcEndpoint {
             Consumer<Message> onResponse,
             Runnable onTimeout,
             Runnable onKeepAlive) {
-        if (lastCallId == 0) {
-            // A well-known address can receive responses to the calls of an earlier process.
-            lastCallId = endpoint.loop().random().nextLong();
-        }
-        long callId = ++lastCallId;
-        startTimer(callId, onResponse, onKeepAlive, timeoutNanos, () -> {
-            pendingCalls.remove(callId);
-            onTimeout.run();
-        });
-        endpoint.send(destination, new Request(callId, request));
-        return () -> {
-            PendingCall call = pendingCalls.remove(callId);
-            if (call != null) {
-                call.timer().cancel();
+        PendingCall call = new PendingCall(destination, timeoutNanos) {
+            @Override
+            void onResponse(Message response) {
+                onResponse.accept(response);
+            }
+
+            @Override
+            void onNoResponse() {
+                onTimeout.run();
+            }
+
+            @Override
+            void onKeepAlive() {
+                onKeepAlive.run();
             }
         };
+        call.send(request);
+        return call;
     }
 
     /**
@@ -116,24 +175,11 @@ public final class RpcEndpoint {
         return responder instanceof Responder call ? new KeepAliveTimer(call, onAbandoned) : Cancellable.NONE;
     }
 
-    private void startTimer(
-            long callId, Consumer<Message> onResponse, Runnable onKeepAlive, long timeoutNanos, Runnable onExpiry) {
-        pendingCalls.put(
-                callId,
-                new PendingCall(
-                        onResponse,
-                        onKeepAlive,
-                        timeoutNanos,
-                        onExpiry,
-                        endpoint.loop().schedule(timeoutNanos, onExpiry)));
-    }
-
     private boolean tryRenewTimeout(long callId) {
         PendingCall call = pendingCalls.get(callId);
         if (call != null) {
-            call.timer().cancel();
-            startTimer(callId, call.onResponse(), call.onKeepAlive(), call.timeoutNanos(), call.onExpiry());
-            call.onKeepAlive().run();
+            timeouts.add(call, call.timeoutNanos);
+            call.onKeepAlive();
         }
         return call != null;
     }
@@ -151,8 +197,8 @@ public final class RpcEndpoint {
             case Response(long callId, Message body) -> {
                 PendingCall call = pendingCalls.remove(callId);
                 if (call != null) {
-                    call.timer().cancel();
-                    call.onResponse().accept(body);
+                    timeouts.remove(call);
+                    call.onResponse(body);
                 }
             }
             default -> handler.onRequest(sender, message, _ -> {});
