@@ -18,7 +18,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.Role;
-import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
@@ -122,13 +122,13 @@ final class ControllerReplica implements StateMachine {
     }
 
     @Override
-    public void apply(LogEntry entry) {
+    public void apply(EntryView entry) {
         appliedPosition = entry.position();
         scheduleCheckpoint();
         if (!entry.isCommand()) {
             return;
         }
-        switch (ControllerEntry.CODEC.decode(entry.payload())) {
+        switch (ControllerEntry.CODEC.decode(entry.toPayload())) {
             case ControllerEntry.CreateCluster(ClusterMetadata metadata) -> {
                 checkState(state == null, "entry %s creates the cluster a second time", appliedPosition);
                 replaceState(new ControllerState(metadata, List.of()));

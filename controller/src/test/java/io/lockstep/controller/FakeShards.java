@@ -5,7 +5,7 @@ import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.StatusReporter;
-import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
@@ -64,9 +64,9 @@ final class FakeShards {
         }
 
         @Override
-        public void apply(LogEntry entry) {
+        public void apply(EntryView entry) {
             if (leading && entry.isCommand()) {
-                reporter.reportCommit(shardId, entry.term(), entry.index(), Longs.fromByteArray(entry.payload()));
+                reporter.reportCommit(shardId, entry.term(), entry.index(), Longs.fromByteArray(entry.toPayload()));
             }
         }
 

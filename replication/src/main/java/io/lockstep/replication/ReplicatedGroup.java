@@ -1,5 +1,6 @@
 package io.lockstep.replication;
 
+import io.lockstep.runtime.memory.LargeArrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -27,8 +28,16 @@ public interface ReplicatedGroup {
     /**
      * Appends a non-empty command without waiting for earlier ones. Requires {@link #isLeader}. All proposals of one
      * loop iteration share one fsync and one message per peer. Nothing is applied within the call.
+     *
+     * @param length below {@link LargeArrays#MIN_BYTES} the range is copied; otherwise it must be all of {@code array},
+     *     which must never change
+     * @return the index of the entry, whose term is {@link #term}
      */
-    LogPosition propose(byte[] payload);
+    long propose(byte[] array, int offset, int length);
+
+    default LogPosition propose(byte[] payload) {
+        return new LogPosition(term(), propose(payload, 0, payload.length));
+    }
 
     /**
      * Confirms leadership with a quorum (ReadIndex); the calls of one loop iteration share one round trip. On a replica
@@ -68,6 +77,12 @@ public interface ReplicatedGroup {
      * empty list if {@code fromIndex} is below {@link #firstRetainedIndex} or above {@link #commitIndex}.
      */
     void readEntries(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+
+    /**
+     * Points {@code target} at the entry {@code index} if that is committed and in memory. Its bytes are valid until
+     * the current task of the event loop ends.
+     */
+    boolean tryViewEntry(long index, EntryView target);
 
     /**
      * Reports that the state up to {@code index} survives a crash. Later entries are never discarded, so report it

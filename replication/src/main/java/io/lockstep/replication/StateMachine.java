@@ -3,10 +3,10 @@ package io.lockstep.replication;
 /** The replicated state of one group. Every method is called on its host's lane, and every callback must run there. */
 public interface StateMachine {
     /**
-     * Applies the next committed entry. Entries without a {@linkplain LogEntry#isCommand command} are passed too, so
+     * Applies the next committed entry. Entries without a {@linkplain EntryView#isCommand command} are passed too, so
      * indexes have no gaps. Store the entry's position atomically with the state.
      */
-    void apply(LogEntry entry);
+    void apply(EntryView entry);
 
     /** Returns false to suspend {@link #apply} while the state store lags. It is polled again within one tick. */
     default boolean canApply() {

@@ -60,11 +60,11 @@ public final class DigestStateMachine implements StateMachine {
     }
 
     @Override
-    public void apply(LogEntry entry) {
+    public void apply(EntryView entry) {
         if (entry.membership() != null && entry.index() > history.lastPosition().index()) {
             history.committedMembership = entry.membership();
         }
-        state = new State(entry.position(), GroupHistory.extendDigest(state.digest(), entry));
+        state = new State(entry.position(), GroupHistory.extendDigest(state.digest(), entry.toEntry()));
         history.recordState(state.position(), state.digest());
     }
 

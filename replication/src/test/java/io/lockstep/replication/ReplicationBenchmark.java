@@ -121,13 +121,13 @@ public final class ReplicationBenchmark {
         }
 
         @Override
-        public void apply(LogEntry entry) {
+        public void apply(EntryView entry) {
             ReplicatedGroup group = host.findGroup(groupId);
             group.setDurableAppliedIndex(entry.index());
             if (group.isLeader() && entry.isCommand()) {
                 commitCount.increment();
                 latencyNanos.add(
-                        System.nanoTime() - ByteBuffer.wrap(entry.payload()).getLong());
+                        System.nanoTime() - ByteBuffer.wrap(entry.toPayload()).getLong());
             }
         }
 

@@ -64,7 +64,9 @@ final class ScriptedGroup {
     }
 
     LogPosition proposeCommand(int nodeId, int payloadBytes) {
-        runStep(nodeId, raft -> raft.leader().propose(new byte[payloadBytes]));
+        EntryView entry = new EntryView();
+        entry.setPayload(new byte[payloadBytes], 0, payloadBytes);
+        runStep(nodeId, raft -> raft.leader().propose(entry));
         return getLastPosition(nodeId);
     }
 

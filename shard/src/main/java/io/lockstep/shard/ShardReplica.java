@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.Request;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -114,7 +115,8 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
-    public void apply(LogEntry entry) {
+    public void apply(EntryView view) {
+        LogEntry entry = view.toEntry();
         state.apply(entry);
         context.writer().markDirty(state, entry.payload());
         if (leader != null) {

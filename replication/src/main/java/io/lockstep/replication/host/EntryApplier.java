@@ -2,6 +2,7 @@ package io.lockstep.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.StateMachine;
@@ -16,23 +17,27 @@ final class EntryApplier {
     private final RaftLog log;
     private final StateMachine stateMachine;
     private final Runnable requestPass;
-    private LogPosition appliedPosition;
+    private long appliedTerm;
+    private long appliedIndex;
     private long durableIndex;
-    private long targetIndex;
+
     private boolean reading;
-    private boolean waitingForDisk;
+
     private boolean suspended;
 
     EntryApplier(RaftLog log, StateMachine stateMachine, LogPosition appliedPosition, Runnable requestPass) {
         this.log = log;
         this.stateMachine = stateMachine;
-        this.appliedPosition = appliedPosition;
-        this.durableIndex = appliedPosition.index();
         this.requestPass = requestPass;
+        resetTo(appliedPosition);
     }
 
     LogPosition appliedPosition() {
-        return appliedPosition;
+        return new LogPosition(appliedTerm, appliedIndex);
+    }
+
+    long appliedIndex() {
+        return appliedIndex;
     }
 
     long durableIndex() {
@@ -41,31 +46,27 @@ final class EntryApplier {
 
     void setDurableIndex(long index) {
         // A flush that started before a snapshot install may report a state that no longer exists.
-        durableIndex = Math.min(index, appliedPosition.index());
+        durableIndex = Math.min(index, appliedIndex);
     }
 
     /** The state is behind the log after an interrupted snapshot install, and ahead of it after log corruption. */
     boolean isStateUsable() {
-        return !suspended && log.contains(appliedPosition);
+        return !suspended && log.contains(appliedTerm, appliedIndex);
     }
 
     /** Stops applying, because the state machine is discarding its state. */
     void suspend() {
         suspended = true;
-        appliedPosition = LogPosition.ZERO;
-        durableIndex = 0;
+        resetTo(LogPosition.ZERO);
     }
 
     void resumeAt(LogPosition durablePosition) {
         suspended = false;
-        appliedPosition = durablePosition;
-        durableIndex = durablePosition.index();
+        resetTo(durablePosition);
         requestPass.run();
     }
 
     void applyUpTo(long index) {
-        targetIndex = index;
-        long appliedIndex = appliedPosition.index();
         if (reading
                 || suspended
                 || index <= appliedIndex
@@ -73,27 +74,44 @@ final class EntryApplier {
                 || !stateMachine.canApply()) {
             return;
         }
-        checkState(log.contains(appliedPosition), "applied %s is not in the committed log", appliedPosition);
-        reading = true;
-        waitingForDisk = false;
-        log.read(appliedIndex + 1, index, MAX_BATCH_BYTES, this::applyEntries);
-        waitingForDisk = reading;
-    }
-
-    private void applyEntries(List<LogEntry> entries) {
-        reading = false;
-        for (LogEntry entry : entries) {
-            if (suspended || entry.index() != appliedPosition.index() + 1) {
-                break;
+        checkState(
+                isStateUsable(), "applied index %s of term %s is not in the committed log", appliedIndex, appliedTerm);
+        EntryView entry = new EntryView();
+        long byteCount = 0;
+        do {
+            if (!log.tryViewEntry(appliedIndex + 1, entry)) {
+                reading = true;
+                log.read(appliedIndex + 1, index, MAX_BATCH_BYTES, this::onEntriesRead);
+                return;
             }
-            appliedPosition = entry.position();
-            stateMachine.apply(entry);
-            if (!stateMachine.canApply()) {
-                break;
-            }
-        }
-        if (waitingForDisk || appliedPosition.index() < targetIndex) {
+            byteCount += entry.length();
+        } while (applyEntry(entry) && appliedIndex < index && byteCount < MAX_BATCH_BYTES);
+        if (appliedIndex < index) {
             requestPass.run();
         }
+    }
+
+    private void onEntriesRead(List<LogEntry> entries) {
+        reading = false;
+        for (LogEntry entry : entries) {
+            if (suspended || entry.index() != appliedIndex + 1 || !applyEntry(EntryView.of(entry))) {
+                break;
+            }
+        }
+        requestPass.run();
+    }
+
+    /** Returns whether the state machine accepts another entry. */
+    private boolean applyEntry(EntryView entry) {
+        appliedTerm = entry.term();
+        appliedIndex = entry.index();
+        stateMachine.apply(entry);
+        return !suspended && stateMachine.canApply();
+    }
+
+    private void resetTo(LogPosition durablePosition) {
+        appliedTerm = durablePosition.term();
+        appliedIndex = durablePosition.index();
+        durableIndex = appliedIndex;
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
@@ -101,7 +102,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         replica.tick();
         snapshotSender.tick();
         snapshotReceiver.tick();
-        if (applier.appliedPosition().index() < log.baseIndex()) {
+        if (applier.appliedIndex() < log.baseIndex()) {
             List<Integer> voters = state.latestMembership().voters();
             onSnapshotRequired(
                     leaderId() != NO_LEADER
@@ -131,7 +132,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
             leader.advanceCommitIndex();
         }
         applier.applyUpTo(Math.min(state.commitIndex(), log.durableIndex()));
-        long appliedIndex = applier.appliedPosition().index();
+        long appliedIndex = applier.appliedIndex();
         caughtUp = isStateUsable() && (caughtUp || (replica.isCaughtUp(appliedIndex) && areLostNodesRemoved()));
         if (!closed && leader != null) {
             if (!leading && leader.acceptsProposals(appliedIndex)) {
@@ -169,14 +170,17 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
-    public LogPosition propose(byte[] payload) {
+    public long propose(byte[] array, int offset, int length) {
         checkState(leading, "%s does not lead", state);
-        checkArgument(payload.length > 0, "payload is empty");
+        checkArgument(length > 0, "the payload is empty");
         if (sendableIndex == Long.MAX_VALUE) {
             sendableIndex = log.lastIndex();
             host.runAtRoundStart(this::releaseProposals);
         }
-        return requireNonNull(replica.leader()).propose(payload);
+        EntryView entry = new EntryView();
+        entry.setPayload(array, offset, length);
+        requireNonNull(replica.leader()).propose(entry);
+        return entry.index();
     }
 
     private void releaseProposals() {
@@ -222,6 +226,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     @Override
     public void readEntries(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         log.read(fromIndex, Math.min(toIndex, state.commitIndex()), maxBytes, callback);
+    }
+
+    @Override
+    public boolean tryViewEntry(long index, EntryView target) {
+        return index > log.baseIndex() && index <= state.commitIndex() && log.tryViewEntry(index, target);
     }
 
     @Override
@@ -322,7 +331,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     @Override
     public boolean hasApplyBacklog() {
         return !stateMachine.canApply()
-                || state.commitIndex() - applier.appliedPosition().index() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
+                || state.commitIndex() - applier.appliedIndex() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.lockstep.replication.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.raft.RaftMessage.AppendAccepted;
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader of one term: replication, commitment, ReadIndex rounds, membership changes and leadership transfer. */
 public final class Leader {
-    private static final byte[] NO_COMMAND = {};
 
     private final ReplicaState state;
     private final RaftLog log;
@@ -48,8 +47,7 @@ public final class Leader {
                 state.excludeLostNodes(latest.learners()),
                 state.excludeLostNodes(latest.outgoingVoters()));
         boolean recordsMembership = log.lastIndex() == 0 || !surviving.equals(latest);
-        noOpIndex =
-                appendEntry(NO_COMMAND, recordsMembership ? surviving : null).index();
+        noOpIndex = appendNoOp(recordsMembership ? surviving : null).index();
     }
 
     /** Returns whether a state machine at {@code appliedIndex} has seen every command in the log and may propose. */
@@ -57,8 +55,9 @@ public final class Leader {
         return transferTarget == null && appliedIndex >= noOpIndex;
     }
 
-    public LogPosition propose(byte[] payload) {
-        return appendEntry(payload, null);
+    /** Appends the payload of {@code entry}, and sets its header. */
+    public void propose(EntryView entry) {
+        appendEntry(entry, null);
     }
 
     /** Returns a ReadIndex round that has not been sent yet; the next {@link #sendAppends} sends it. */
@@ -155,7 +154,7 @@ public final class Leader {
             changeMembership();
         } else if (++transferTicks > RaftTiming.TRANSFER_TICKS) {
             transferTarget = null;
-            noOpIndex = appendEntry(NO_COMMAND, null).index();
+            noOpIndex = appendNoOp(null).index();
         }
         followers.values().forEach(FollowerProgress::tick);
     }
@@ -185,7 +184,7 @@ public final class Leader {
     LogPosition requestBarrier(int nodeId, long incarnation) {
         Barrier barrier = barriers.get(nodeId);
         if (barrier == null || barrier.incarnation() != incarnation) {
-            barrier = new Barrier(incarnation, appendEntry(NO_COMMAND, null));
+            barrier = new Barrier(incarnation, appendNoOp(null));
             barriers.put(nodeId, barrier);
         }
         return barrier.position().index() <= state.commitIndex() ? barrier.position() : null;
@@ -204,15 +203,20 @@ public final class Leader {
         if (next.equals(state.latestMembership())) {
             membershipPlanner.chooseSuccessor().ifPresent(state.listener::onSuccessorChosen);
         } else {
-            appendEntry(NO_COMMAND, next);
+            appendNoOp(next);
             updateFollowers();
         }
     }
 
-    private LogPosition appendEntry(byte[] payload, @Nullable Membership membership) {
-        LogEntry entry = new LogEntry(state.term(), log.lastIndex() + 1, payload, membership);
+    private LogPosition appendNoOp(@Nullable Membership membership) {
+        appendEntry(new EntryView(), membership);
+        return log.lastPosition();
+    }
+
+    private void appendEntry(EntryView entry, @Nullable Membership membership) {
+        entry.setHeader(state.term(), log.lastIndex() + 1, membership);
         log.append(entry);
-        return entry.position();
+        log.notifyWhenDurable();
     }
 
     private void updateFollowers() {

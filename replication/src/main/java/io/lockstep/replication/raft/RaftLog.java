@@ -1,5 +1,6 @@
 package io.lockstep.replication.raft;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
@@ -18,6 +19,8 @@ public interface RaftLog {
     /** Returns the position before the first retained entry. It is committed. */
     LogPosition basePosition();
 
+    long baseIndex();
+
     long lastIndex();
 
     long durableIndex();
@@ -35,7 +38,10 @@ public interface RaftLog {
     long lastMembershipIndex();
 
     /** Appends {@code entry}, after removing the entries at and after its index. */
-    void append(LogEntry entry);
+    void append(EntryView entry);
+
+    /** Requests a call of {@link RaftReplica#onDurable} once the last entry is durable, unless it is already. */
+    void notifyWhenDurable();
 
     /** Returns false while too many bytes wait for the disk. */
     boolean acceptsEntries();
@@ -49,14 +55,13 @@ public interface RaftLog {
      */
     void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
+    /** Points {@code target} at the retained entry {@code index}, or returns false if that is only on disk. */
+    boolean tryViewEntry(long index, EntryView target);
+
     /** Returns whether corruption removed records that have not been restored from peers yet. */
     boolean isDamaged();
 
     void markRepaired();
-
-    default long baseIndex() {
-        return basePosition().index();
-    }
 
     default LogPosition getPosition(long index) {
         return new LogPosition(getTerm(index), index);
@@ -68,7 +73,10 @@ public interface RaftLog {
 
     /** Returns whether {@code position} is the base or a retained entry. */
     default boolean contains(LogPosition position) {
-        long index = position.index();
-        return index >= baseIndex() && index <= lastIndex() && getTerm(index) == position.term();
+        return contains(position.term(), position.index());
+    }
+
+    default boolean contains(long term, long index) {
+        return index >= baseIndex() && index <= lastIndex() && getTerm(index) == term;
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.EvictingQueue;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
@@ -143,7 +144,8 @@ public final class ReplicaState {
         for (LogEntry entry : entries) {
             if (entry.index() > log.baseIndex() && !log.contains(entry.position())) {
                 checkState(entry.index() > commitIndex, "%s would overwrite committed index %s", this, entry.index());
-                log.append(entry);
+                log.append(EntryView.of(entry));
+                log.notifyWhenDurable();
             }
         }
     }

@@ -2,28 +2,37 @@ package io.lockstep.replication.wal;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.ReplicatedGroup;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The term, the membership and the location in the shared log of each retained entry of one group. */
 final class EntryIndex {
-    private final LongArrayList locations = new LongArrayList();
-    private final IntArrayList lengths = new IntArrayList();
+    private static final int SEGMENT_ID = 0;
+    private static final int OFFSET = 1;
+    private static final int LENGTH = 2;
+    private static final int FIELD_COUNT = 3;
+    private static final int MIN_CAPACITY = 16;
+
     private final NavigableMap<Long, Long> termsByStartIndex = new TreeMap<>();
     private final NavigableMap<Long, Membership> membershipsByIndex = new TreeMap<>();
+    /** The fields of each entry after the base are adjacent, so that an append touches one cache line. */
+    private int[] fields = new int[0];
+
     private LogPosition base = LogPosition.ZERO;
+    private long baseIndex;
+    private long lastIndex;
 
     // The last elements of the two maps, which nearly every look-up needs.
-    private LogPosition lastTermStart = LogPosition.ZERO;
+    private long lastTerm;
+    private long lastTermStartIndex;
     private @Nullable Membership lastMembership;
     private long lastMembershipIndex;
 
@@ -35,8 +44,12 @@ final class EntryIndex {
         return base;
     }
 
+    long baseIndex() {
+        return baseIndex;
+    }
+
     long lastIndex() {
-        return base.index() + locations.size();
+        return lastIndex;
     }
 
     long lastMembershipIndex() {
@@ -45,10 +58,19 @@ final class EntryIndex {
 
     long getTerm(long index) {
         checkArgument(
-                index >= base.index() && index <= lastIndex(), "index %s is outside the log after %s", index, base);
-        return index >= lastTermStart.index()
-                ? lastTermStart.term()
+                index >= baseIndex && index <= lastIndex, "index %s is outside the log after %s", index, baseIndex);
+        return index >= lastTermStartIndex
+                ? lastTerm
                 : termsByStartIndex.floorEntry(index).getValue();
+    }
+
+    long getLocation(long index) {
+        int offset = toOffset(index);
+        return WalFormat.toLocation(fields[offset + SEGMENT_ID], fields[offset + OFFSET]);
+    }
+
+    int getLength(long index) {
+        return fields[toOffset(index) + LENGTH];
     }
 
     long findTermStart(long index) {
@@ -66,8 +88,22 @@ final class EntryIndex {
 
     /** Returns the last index stored before {@code location}, or the base index. */
     long findLastIndexBefore(long location) {
-        int found = Arrays.binarySearch(locations.elements(), 0, locations.size(), location);
-        return base.index() + (found >= 0 ? found : -found - 1);
+        // An exponential search from the end, where the durable location nearly always is.
+        long low = lastIndex;
+        long high = lastIndex + 1;
+        for (long step = 1; low > baseIndex && getLocation(low) >= location; step *= 2) {
+            high = low;
+            low = Math.max(baseIndex, low - step);
+        }
+        while (high - low > 1) {
+            long middle = (low + high) / 2;
+            if (getLocation(middle) < location) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /**
@@ -78,45 +114,51 @@ final class EntryIndex {
         int count = 0;
         long byteCount = 0;
         do {
-            byteCount += lengths.getInt(toOffset(fromIndex + count++));
+            byteCount += getLength(fromIndex + count++);
         } while (fromIndex + count <= toIndex
                 && byteCount < maxBytes
-                && byteCount + lengths.getInt(toOffset(fromIndex + count)) - maxBytes
-                        <= ReplicatedGroup.MAX_READ_EXCESS_BYTES);
+                && byteCount + getLength(fromIndex + count) - maxBytes <= ReplicatedGroup.MAX_READ_EXCESS_BYTES);
         return count;
     }
 
     long sumLengths(long fromIndex, int count) {
         long byteCount = 0;
         for (int i = 0; i < count; i++) {
-            byteCount += lengths.getInt(toOffset(fromIndex + i));
+            byteCount += getLength(fromIndex + i);
         }
         return byteCount;
     }
 
     long[] copyLocations(long fromIndex, int count) {
-        return Arrays.copyOfRange(locations.elements(), toOffset(fromIndex), toOffset(fromIndex) + count);
+        return LongStream.range(fromIndex, fromIndex + count)
+                .map(this::getLocation)
+                .toArray();
     }
 
     int[] copyLengths(long fromIndex, int count) {
-        return Arrays.copyOfRange(lengths.elements(), toOffset(fromIndex), toOffset(fromIndex) + count);
+        return LongStream.range(fromIndex, fromIndex + count)
+                .mapToInt(this::getLength)
+                .toArray();
     }
 
     /** Adds {@code entry}, after removing the entries at and after its index. */
-    void add(LogEntry entry, long location, int length) {
+    void add(EntryView entry, long location, int length) {
         long index = entry.index();
-        checkArgument(
-                index > base.index() && index <= lastIndex() + 1, "index %s cannot follow %s", index, lastIndex());
-        if (index <= lastIndex()) {
-            locations.size(toOffset(index));
-            lengths.size(toOffset(index));
+        checkArgument(index > baseIndex && index <= lastIndex + 1, "index %s cannot follow %s", index, lastIndex);
+        if (index <= lastIndex) {
             termsByStartIndex.tailMap(index).clear();
             membershipsByIndex.tailMap(index).clear();
             cacheLastElements();
         }
-        locations.add(location);
-        lengths.add(length);
-        if (entry.term() != lastTermStart.term()) {
+        int offset = toOffset(index);
+        if (offset == fields.length) {
+            fields = Arrays.copyOf(fields, computeCapacity(index - baseIndex));
+        }
+        fields[offset + SEGMENT_ID] = WalFormat.getSegmentId(location);
+        fields[offset + OFFSET] = WalFormat.getOffset(location);
+        fields[offset + LENGTH] = length;
+        lastIndex = index;
+        if (entry.term() != lastTerm) {
             termsByStartIndex.put(index, entry.term());
             cacheLastElements();
         }
@@ -128,11 +170,10 @@ final class EntryIndex {
 
     /** Drops the entries up to {@code newBase}, which may be beyond the last one. */
     void advanceBase(LogPosition newBase, @Nullable Membership membership) {
-        int count = (int) Math.min(newBase.index() - base.index(), locations.size());
-        locations.removeElements(0, count);
-        lengths.removeElements(0, count);
-        locations.trim(2 * locations.size());
-        lengths.trim(2 * lengths.size());
+        int offset = toOffset(Math.min(newBase.index(), lastIndex) + 1);
+        lastIndex = Math.max(lastIndex, newBase.index());
+        fields = Arrays.copyOfRange(fields, offset, offset + computeCapacity(lastIndex - newBase.index()));
+
         termsByStartIndex.headMap(newBase.index()).clear();
         membershipsByIndex.headMap(newBase.index()).clear();
         termsByStartIndex.put(newBase.index(), newBase.term());
@@ -140,24 +181,30 @@ final class EntryIndex {
             membershipsByIndex.put(newBase.index(), membership);
         }
         base = newBase;
+        baseIndex = newBase.index();
         cacheLastElements();
     }
 
     void reset(LogPosition newBase, @Nullable Membership membership) {
-        locations.clear();
-        lengths.clear();
+
         termsByStartIndex.clear();
         membershipsByIndex.clear();
-        base = newBase;
+        baseIndex = newBase.index();
+        lastIndex = baseIndex;
         advanceBase(newBase, membership);
     }
 
     private int toOffset(long index) {
-        return (int) (index - base.index() - 1);
+        return (int) (index - baseIndex - 1) * FIELD_COUNT;
+    }
+
+    private static int computeCapacity(long entryCount) {
+        return Math.toIntExact(Math.max(MIN_CAPACITY, entryCount + entryCount / 2) * FIELD_COUNT);
     }
 
     private void cacheLastElements() {
-        lastTermStart = new LogPosition(termsByStartIndex.lastEntry().getValue(), termsByStartIndex.lastKey());
+        lastTerm = termsByStartIndex.lastEntry().getValue();
+        lastTermStartIndex = termsByStartIndex.lastKey();
         Map.Entry<Long, Membership> entry = membershipsByIndex.lastEntry();
         lastMembership = entry == null ? null : entry.getValue();
         lastMembershipIndex = entry == null ? 0 : entry.getKey();

@@ -1,12 +1,14 @@
 package io.lockstep.replication.wal;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
-import java.time.Duration;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,7 +19,6 @@ import org.slf4j.LoggerFactory;
 final class FrameWriter {
     private static final Logger LOG = LoggerFactory.getLogger(FrameWriter.class);
     private static final long WRITE_RETRY_NANOS = SECONDS.toNanos(1);
-    private static final int MAX_REUSED_BUFFER_BYTES = 4 << 20;
 
     private final NodeRuntime runtime;
     private final EventLoop loop;
@@ -25,42 +26,57 @@ final class FrameWriter {
     private final int segmentBytes;
     private final Timer syncTimer;
     private final NavigableMap<Integer, Integer> segmentSizes;
-    private FrameBuffer openFrame = new FrameBuffer();
-    private FrameBuffer spareBuffer = new FrameBuffer();
-    private List<Listener> listeners = new ArrayList<>();
+    private final LogTail tail;
+
+    private List<Runnable> openFrameListeners = new ArrayList<>();
+    private List<Runnable> sealedFrameListeners = new ArrayList<>();
     private long openFrameLocation;
+    private long durableLocation;
     private Runnable idleListener = this::flush;
     private long sequence;
     private boolean writing;
 
-    /** Follows one frame to the disk. */
-    interface Listener {
-        /** Signals that later records go into the next frame. */
-        default void onFrameSealed() {}
+    private record SealedFrame(long location, int length, List<ByteBuffer> parts) {}
 
-        void onFrameDurable();
-    }
-
-    FrameWriter(NodeRuntime runtime, EventLoop loop, SegmentFiles files, int segmentBytes, WalReplay.Result replayed) {
+    FrameWriter(
+            NodeRuntime runtime,
+            EventLoop loop,
+            SegmentFiles files,
+            ReplicationOptions options,
+            WalReplay.Result replayed) {
         this.runtime = runtime;
         this.loop = loop;
         this.files = files;
-        this.segmentBytes = segmentBytes;
+        this.segmentBytes = options.segmentBytes();
         this.syncTimer = runtime.metrics().timer("lockstep.wal.sync");
         this.segmentSizes = replayed.segmentSizes();
         this.sequence = replayed.lastSequence();
         if (segmentSizes.isEmpty()) {
             segmentSizes.put(1, 0);
         }
+        long endLocation = WalFormat.toLocation(
+                segmentSizes.lastKey(), segmentSizes.lastEntry().getValue());
+        this.tail = new LogTail(runtime.largeArrays(), options.cacheBytes(), endLocation);
         beginFrame();
+        this.durableLocation = openFrameLocation;
     }
 
-    FrameBuffer openFrame() {
-        return openFrame;
+    /** Returns the end of the log. What is appended to it belongs to the open frame. */
+    LogTail tail() {
+        return tail;
     }
 
     long openFrameLocation() {
         return openFrameLocation;
+    }
+
+    int getOpenFrameBytes() {
+        return Math.toIntExact(tail.endLocation() - openFrameLocation);
+    }
+
+    /** Returns the location before which every record is durable. */
+    long durableLocation() {
+        return durableLocation;
     }
 
     /** Returns the size of each segment by id. The last one receives the open frame. */
@@ -76,12 +92,17 @@ final class FrameWriter {
         return segmentSizes.values().stream().mapToLong(Integer::longValue).sum();
     }
 
-    void addListener(Listener listener) {
-        listeners.add(listener);
+    /** Runs {@code listener} once the record at {@code location} is durable: within the call, if it is already. */
+    void runWhenDurable(long location, Runnable listener) {
+        if (location < durableLocation) {
+            listener.run();
+        } else {
+            (location < openFrameLocation ? sealedFrameListeners : openFrameListeners).add(listener);
+        }
     }
 
     boolean isOpenFrameEmpty() {
-        return openFrame.size() == WalFormat.FRAME_HEADER_BYTES && listeners.isEmpty();
+        return getOpenFrameBytes() == WalFormat.FRAME_HEADER_BYTES && openFrameListeners.isEmpty();
     }
 
     /** Starts to write the open frame, if it is not empty. Returns false if it must wait for the previous one. */
@@ -93,56 +114,58 @@ final class FrameWriter {
             return false;
         }
         writing = true;
-        FrameBuffer frame = openFrame;
-        long location = openFrameLocation;
-        List<Listener> frameListeners = listeners;
-        segmentSizes.merge(segmentSizes.lastKey(), frame.size(), Integer::sum);
-        openFrame = spareBuffer;
-        listeners = new ArrayList<>();
+        SealedFrame frame = new SealedFrame(openFrameLocation, getOpenFrameBytes(), tail.listParts(openFrameLocation));
+        segmentSizes.merge(segmentSizes.lastKey(), frame.length(), Integer::sum);
+        List<Runnable> emptyListeners = sealedFrameListeners;
+        sealedFrameListeners = openFrameListeners;
+        openFrameListeners = emptyListeners;
         beginFrame();
-        frameListeners.forEach(Listener::onFrameSealed);
-        writeFrame(frame, location, frameListeners);
+        writeFrame(frame);
         return true;
     }
 
     private void beginFrame() {
-        if (segmentSizes.lastEntry().getValue() >= segmentBytes) {
+        if (WalFormat.getOffset(tail.endLocation()) >= segmentBytes) {
             segmentSizes.put(segmentSizes.lastKey() + 1, 0);
+            tail.moveTo(WalFormat.toLocation(segmentSizes.lastKey(), 0));
         }
-        openFrameLocation = WalFormat.toLocation(
-                segmentSizes.lastKey(), segmentSizes.lastEntry().getValue());
-        WalFormat.beginFrame(openFrame, ++sequence);
+        openFrameLocation = tail.endLocation();
+        WalFormat.beginFrame(tail, ++sequence);
     }
 
-    private void writeFrame(FrameBuffer frame, long location, List<Listener> frameListeners) {
+    private void writeFrame(SealedFrame frame) {
         loop.runBlocking(
-                () -> tryWriteAndSync(frame, location),
+                () -> tryWriteAndSync(frame),
                 written -> {
                     if (written) {
-                        writing = false;
-                        frame.clear(MAX_REUSED_BUFFER_BYTES);
-                        spareBuffer = frame;
-                        frameListeners.forEach(Listener::onFrameDurable);
-                        idleListener.run();
+                        onFrameDurable();
                     } else {
-                        loop.schedule(WRITE_RETRY_NANOS, () -> writeFrame(frame, location, frameListeners));
+                        loop.schedule(WRITE_RETRY_NANOS, () -> writeFrame(frame));
                     }
                 },
                 // The kernel may have dropped the pages of a failed fsync, so a second fsync would prove nothing.
                 runtime::halt);
     }
 
-    private boolean tryWriteAndSync(FrameBuffer frame, long location) throws IOException {
-        WalFormat.finishFrame(frame, location);
+    private void onFrameDurable() {
+        durableLocation = openFrameLocation;
+        sealedFrameListeners.forEach(Runnable::run);
+        sealedFrameListeners.clear();
+        writing = false;
+        idleListener.run();
+    }
+
+    private boolean tryWriteAndSync(SealedFrame frame) throws IOException {
+        WalFormat.finishFrame(frame.parts(), frame.length(), frame.location());
         try {
-            files.writeFrame(location, frame);
+            files.writeFrame(frame.location(), frame.parts(), frame.length());
         } catch (IOException e) {
-            LOG.error("Cannot write {} bytes to the log; retrying: {}", frame.size(), e.toString());
+            LOG.error("Cannot write {} bytes to the log; retrying: {}", frame.length(), e.toString());
             return false;
         }
         long startNanos = loop.nowNanos();
-        files.openSegment(WalFormat.getSegmentId(location)).sync();
-        syncTimer.record(Duration.ofNanos(loop.nowNanos() - startNanos));
+        files.openSegment(WalFormat.getSegmentId(frame.location())).sync();
+        syncTimer.record(loop.nowNanos() - startNanos, NANOSECONDS);
         return true;
     }
 }

@@ -1,11 +1,15 @@
 package io.lockstep.replication.wal;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.raft.HardState;
 import io.lockstep.replication.raft.RaftLog;
 import io.lockstep.runtime.memory.LargeArrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -19,11 +23,17 @@ public final class GroupLog implements RaftLog {
     private final WriteAheadLog wal;
     private final int groupId;
     private final EntryIndex entryIndex = new EntryIndex();
-    private final EntryCache cache;
-    private final DurabilityTracker durability = new DurabilityTracker();
+    private final Runnable ownerNotifier = this::notifyOwner;
     private @Nullable Owner owner;
     private HardState hardState = HardState.INITIAL;
     private long repairedDamageId;
+
+    // The locations of the latest records that changed the hard state and that replaced all entries.
+    private long hardStateLocation;
+    private long resetLocation;
+
+    /** A location in the latest frame whose fsync {@link #owner} will be, or has been, notified of. */
+    private long notifiedLocation;
 
     /** Counts the changes that invalidate a read from disk that is in progress. */
     private long rewriteCount;
@@ -42,7 +52,6 @@ public final class GroupLog implements RaftLog {
     GroupLog(WriteAheadLog wal, int groupId) {
         this.wal = wal;
         this.groupId = groupId;
-        this.cache = new EntryCache(wal.runtime().largeArrays(), wal::addCachedBytes);
     }
 
     public int groupId() {
@@ -62,18 +71,24 @@ public final class GroupLog implements RaftLog {
     public void saveHardState(HardState state) {
         if (!state.equals(hardState)) {
             hardState = state;
+            hardStateLocation = wal.writer().openFrameLocation();
             writeState();
         }
     }
 
     @Override
     public boolean isHardStateDurable() {
-        return hardState.equals(durability.durableHardState);
+        return hardStateLocation < wal.writer().durableLocation();
     }
 
     @Override
     public LogPosition basePosition() {
         return entryIndex.base();
+    }
+
+    @Override
+    public long baseIndex() {
+        return entryIndex.baseIndex();
     }
 
     @Override
@@ -83,7 +98,8 @@ public final class GroupLog implements RaftLog {
 
     @Override
     public long durableIndex() {
-        return durability.durableIndex;
+        long durableLocation = wal.writer().durableLocation();
+        return resetLocation < durableLocation ? entryIndex.findLastIndexBefore(durableLocation) : 0;
     }
 
     @Override
@@ -107,17 +123,35 @@ public final class GroupLog implements RaftLog {
     }
 
     @Override
-    public void append(LogEntry entry) {
+    public void append(EntryView entry) {
         if (entry.index() <= lastIndex()) {
-            invalidateFrom(entry.index());
+            rewriteCount++;
         }
-        FrameWriter writer = wal.writer();
-        int offset = WalFormat.writeEntry(writer.openFrame(), writer.openFrameLocation(), groupId, entry);
-        entryIndex.add(
-                entry, writer.openFrameLocation() + offset, writer.openFrame().size() - offset);
-        cache.add(entry);
+        LogTail tail = wal.writer().tail();
+        long location = WalFormat.writeEntry(tail, groupId, entry);
+        entryIndex.add(entry, location, (int) (tail.endLocation() - location));
         wal.countAppendedEntry();
-        durability.followOpenFrame();
+    }
+
+    @Override
+    public void notifyWhenDurable() {
+        if (lastIndex() > baseIndex()) {
+            notifyWhenDurable(entryIndex.getLocation(lastIndex()));
+        }
+    }
+
+    private void notifyWhenDurable(long location) {
+        FrameWriter writer = wal.writer();
+        if (notifiedLocation < Math.min(location, writer.openFrameLocation()) && location >= writer.durableLocation()) {
+            notifiedLocation = location;
+            writer.runWhenDurable(location, ownerNotifier);
+        }
+    }
+
+    private void notifyOwner() {
+        if (owner != null) {
+            owner.onDurable();
+        }
     }
 
     @Override
@@ -127,9 +161,10 @@ public final class GroupLog implements RaftLog {
 
     @Override
     public void reset(LogPosition base, Membership membership) {
-        invalidateFrom(1);
+        rewriteCount++;
+        resetLocation = wal.writer().openFrameLocation();
         entryIndex.reset(base, membership);
-        WalFormat.writeRemoval(wal.writer().openFrame().output(), groupId);
+        WalFormat.writeRemoval(wal.writer().tail(), groupId);
         writeState();
     }
 
@@ -138,9 +173,20 @@ public final class GroupLog implements RaftLog {
         readEntries(fromIndex, toIndex, maxBytes, false, callback);
     }
 
+    @Override
+    public boolean tryViewEntry(long index, EntryView target) {
+        LogTail tail = wal.writer().tail();
+        long location = entryIndex.getLocation(index);
+        if (!tail.contains(location)) {
+            return false;
+        }
+        WalFormat.viewEntry(tail, location, entryIndex.getLength(index), target);
+        return true;
+    }
+
     /** Returns the stored size of the entry at {@code index}, or 0 if the log does not have it. */
     public int getEntryBytes(long index) {
-        return index <= baseIndex() || index > lastIndex() ? 0 : (int) entryIndex.sumLengths(index, 1);
+        return index <= baseIndex() || index > lastIndex() ? 0 : entryIndex.getLength(index);
     }
 
     private void readEntries(
@@ -151,8 +197,8 @@ public final class GroupLog implements RaftLog {
             return;
         }
         int count = entryIndex.countEntries(fromIndex, endIndex, maxBytes);
-        if (fromIndex >= cache.firstIndex()) {
-            callback.accept(cache.copyEntries(fromIndex, count));
+        if (wal.writer().tail().contains(entryIndex.getLocation(fromIndex))) {
+            callback.accept(copyCachedEntries(fromIndex, count));
             return;
         }
         long byteCount = entryIndex.sumLengths(fromIndex, count);
@@ -187,16 +233,8 @@ public final class GroupLog implements RaftLog {
     }
 
     void close() {
-        invalidateFrom(1);
+        rewriteCount++;
         entryIndex.reset(basePosition(), findMembership(baseIndex()));
-    }
-
-    void shrinkCache(long exemptBytes) {
-        cache.shrink(exemptBytes, durableIndex());
-    }
-
-    void evictLargeEntries() {
-        cache.evictLargeEntries(durableIndex());
     }
 
     long findLastIndexInSegment(int segmentId) {
@@ -212,7 +250,7 @@ public final class GroupLog implements RaftLog {
     }
 
     void discardUpTo(long index) {
-        cache.removeUpTo(index);
+
         entryIndex.advanceBase(getPosition(index), findMembership(index));
         writeState();
     }
@@ -229,13 +267,13 @@ public final class GroupLog implements RaftLog {
                     && !entries.isEmpty()
                     && entries.getLast().index() == lastIndex()) {
                 // One frame holds all the copies, so a crash keeps either them or the originals.
-                entries.forEach(this::append);
+                entries.forEach(entry -> append(EntryView.of(entry)));
                 writeState();
             }
         });
     }
 
-    void replayEntry(LogEntry entry, long location, int length) {
+    void replayEntry(EntryView entry, long location, int length) {
         if (entry.index() <= baseIndex() || entry.index() > lastIndex() + 1) {
             // The predecessor was in a deleted segment. The state record that allowed the deletion follows.
             entryIndex.reset(
@@ -260,15 +298,15 @@ public final class GroupLog implements RaftLog {
         if (hardState.term() < lastPosition().term()) {
             hardState = new HardState(lastPosition().term(), HardState.ABSTAINED);
         }
-        durability.onFrameSealed();
-        durability.onFrameDurable();
     }
 
     private void readFromDisk(long fromIndex, int count, Consumer<List<LogEntry>> callback, Runnable retry) {
-        int diskCount = (int) Math.min(count, cache.firstIndex() - fromIndex);
+        long lastUncachedIndex =
+                entryIndex.findLastIndexBefore(wal.writer().tail().startLocation());
+        int diskCount = (int) Math.min(count, lastUncachedIndex + 1 - fromIndex);
         long[] locations = entryIndex.copyLocations(fromIndex, diskCount);
         int[] lengths = entryIndex.copyLengths(fromIndex, diskCount);
-        List<LogEntry> cachedEntries = cache.copyEntries(fromIndex + diskCount, count - diskCount);
+        List<LogEntry> cachedEntries = copyCachedEntries(fromIndex + diskCount, count - diskCount);
         long rewriteCountAtStart = rewriteCount;
         BooleanSupplier isCurrent = () -> rewriteCount == rewriteCountAtStart && fromIndex > baseIndex();
         wal.loop()
@@ -291,52 +329,19 @@ public final class GroupLog implements RaftLog {
                         });
     }
 
-    private void invalidateFrom(long index) {
-        rewriteCount++;
-        cache.removeFrom(index);
-        durability.lowerTo(index - 1);
+    private List<LogEntry> copyCachedEntries(long fromIndex, int count) {
+        List<LogEntry> entries = new ArrayList<>(count);
+        EntryView entry = new EntryView();
+        for (long index = fromIndex; index < fromIndex + count; index++) {
+            checkState(tryViewEntry(index, entry), "index %s of group %s is not in memory", index, groupId);
+            entries.add(entry.toEntry());
+        }
+        return entries;
     }
 
     private void writeState() {
         GroupState state = new GroupState(hardState, basePosition(), findMembership(baseIndex()), repairedDamageId);
-        WalFormat.writeState(wal.writer().openFrame().output(), groupId, state);
-        durability.followOpenFrame();
-    }
-
-    /** What the frame being written holds of this group, and what the disk holds. */
-    private final class DurabilityTracker implements FrameWriter.Listener {
-        private HardState sealedHardState = HardState.INITIAL;
-        private HardState durableHardState = HardState.INITIAL;
-        private long sealedIndex;
-        private long durableIndex;
-        private boolean inOpenFrame;
-
-        void followOpenFrame() {
-            if (!inOpenFrame) {
-                inOpenFrame = true;
-                wal.writer().addListener(this);
-            }
-        }
-
-        void lowerTo(long index) {
-            sealedIndex = Math.min(sealedIndex, index);
-            durableIndex = Math.min(durableIndex, index);
-        }
-
-        @Override
-        public void onFrameSealed() {
-            inOpenFrame = false;
-            sealedHardState = hardState;
-            sealedIndex = lastIndex();
-        }
-
-        @Override
-        public void onFrameDurable() {
-            durableHardState = sealedHardState;
-            durableIndex = sealedIndex;
-            if (owner != null) {
-                owner.onDurable();
-            }
-        }
+        WalFormat.writeState(wal.writer().tail(), groupId, state);
+        notifyWhenDurable(wal.writer().openFrameLocation());
     }
 }

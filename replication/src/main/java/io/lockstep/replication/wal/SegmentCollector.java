@@ -53,7 +53,7 @@ final class SegmentCollector {
             deleting = true;
             // Every group is recorded again, because an idle group's only state record may be in this segment.
             groups.forEach(group -> group.discardUpTo(group.findLastIndexInSegment(segmentId)));
-            writer.addListener(() -> deleteSegment(segmentId, diskAlmostFull));
+            writer.runWhenDurable(writer.openFrameLocation(), () -> deleteSegment(segmentId, diskAlmostFull));
             writer.flush();
         }
     }

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.replication.LogEntry;
 import io.lockstep.runtime.DiskFile;
-import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.memory.LargeArrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,16 +41,15 @@ final class SegmentFiles {
     }
 
     /** May be repeated after a failure. */
-    void writeFrame(long location, FrameBuffer frame) throws IOException {
+    void writeFrame(long location, List<ByteBuffer> parts, int length) throws IOException {
         DiskFile file = openSegment(WalFormat.getSegmentId(location));
-        long endLocation = location + frame.size();
+        long endLocation = location + length;
         long position = WalFormat.getOffset(location);
-        for (ByteBuffer part : frame.listParts(0)) {
-            int length = part.remaining();
-            file.write(position, part);
-            position += length;
+        for (ByteBuffer part : parts) {
+            file.write(position, part.duplicate());
+            position += part.remaining();
         }
-        if (endLocation > allocatedLocation && frame.size() < zeros.length) {
+        if (endLocation > allocatedLocation && length < zeros.length) {
             file.write(WalFormat.getOffset(endLocation), ByteBuffer.wrap(zeros));
             allocatedLocation = endLocation + zeros.length;
         }
@@ -71,9 +70,10 @@ final class SegmentFiles {
     private static LogEntry readEntry(DiskFile file, long location, int length) throws IOException {
         int start = WalFormat.getOffset(location);
         if (length < LargeArrays.MIN_BYTES) {
-            return WalFormat.readEntry(readBytes(file, start, length), 0, length, location);
+            byte[] bytes = readBytes(file, start, length);
+            return WalFormat.readEntry(bytes, length, location, offset -> Arrays.copyOfRange(bytes, offset, length));
         }
-        ByteReader header = new ByteReader(readBytes(file, start, MAX_ENTRY_HEADER_BYTES));
+        byte[] header = readBytes(file, start, MAX_ENTRY_HEADER_BYTES);
         return WalFormat.readEntry(
                 header, length, location, offset -> readBytes(file, start + offset, length - offset));
     }

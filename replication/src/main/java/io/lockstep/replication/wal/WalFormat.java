@@ -1,5 +1,8 @@
 package io.lockstep.replication.wal;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.Membership;
 import io.lockstep.runtime.codec.ByteReader;
@@ -34,6 +37,10 @@ final class WalFormat {
     private static final int CHECKSUM_OFFSET = 4;
     private static final int CHECKED_BYTES_OFFSET = 8;
     private static final int VERSION_OFFSET = 12;
+
+    /** Covers a record without its payload, unless it has a membership. */
+    private static final int TYPICAL_RECORD_HEADER_BYTES = 40;
+
     private static final byte ENTRY = 1;
     private static final byte STATE = 2;
     private static final byte REMOVAL = 3;
@@ -45,7 +52,8 @@ final class WalFormat {
 
     /** Receives the records of a frame. */
     interface RecordVisitor {
-        void visitEntry(int groupId, LogEntry entry, long location, int length);
+        /** {@code header} has no payload. */
+        void visitEntry(int groupId, EntryView header, long location, int length);
 
         void visitState(int groupId, GroupState state);
 
@@ -72,54 +80,59 @@ final class WalFormat {
         return (int) location;
     }
 
-    static void beginFrame(FrameBuffer frame, long sequence) {
-        ByteWriter output = frame.output();
+    static void beginFrame(LogTail tail, long sequence) {
+        ByteWriter output = tail.reserve(FRAME_HEADER_BYTES);
         output.writeInt(MAGIC);
         output.writeLong(0);
         output.writeByte(VERSION);
         output.writeLong(sequence);
     }
 
-    static void finishFrame(FrameBuffer frame, long location) {
-        frame.output().setInt(CHECKED_BYTES_OFFSET, frame.size());
-        frame.output().setInt(CHECKSUM_OFFSET, computeChecksum(frame.listParts(CHECKED_BYTES_OFFSET), location));
+    /** Completes the header, with which the first of {@code parts} starts. */
+    static void finishFrame(List<ByteBuffer> parts, int length, long location) {
+        ByteBuffer header = parts.getFirst();
+        header.putInt(header.position() + CHECKED_BYTES_OFFSET, length);
+        header.putInt(header.position() + CHECKSUM_OFFSET, computeChecksum(parts, location));
     }
 
-    /** Appends an entry record to the frame at {@code frameLocation}, and returns the entry's offset in the frame. */
-    static int writeEntry(FrameBuffer frame, long frameLocation, int groupId, LogEntry entry) {
-        ByteWriter output = frame.output();
-        writeRecordHeader(output, ENTRY, groupId);
-        int frameOffset = frame.size();
-        long location = frameLocation + frameOffset;
+    /** Appends an entry record, and returns the location of the entry. */
+    static long writeEntry(LogTail tail, int groupId, EntryView entry) {
+        boolean isLarge = entry.length() >= LargeArrays.MIN_BYTES;
+        checkArgument(
+                !isLarge || entry.length() == entry.array().length,
+                "a payload of %s bytes must be a whole array",
+                entry.length());
+        ByteWriter output = beginRecord(tail, ENTRY, groupId, isLarge ? 0 : entry.length());
+        long location = tail.endLocation();
         int offset = output.size();
         output.writeLong(0);
         output.writeVarLong(entry.term());
         output.writeVarLong(entry.index());
-        output.writeBoolean(entry.membership() != null);
-        if (entry.membership() != null) {
-            MEMBERSHIP_CODEC.write(output, entry.membership());
+        Membership membership = entry.membership();
+        output.writeBoolean(membership != null);
+        if (membership != null) {
+            MEMBERSHIP_CODEC.write(output, membership);
         }
         int headerLength = output.size() - offset;
-        output.setInt(offset, headerLength + entry.payload().length);
+        output.setInt(offset, headerLength + entry.length());
         int checksum;
-        if (entry.payload().length < LargeArrays.MIN_BYTES) {
-            output.writeBytes(entry.payload());
-            checksum = computeChecksum(output.array(), offset, output.size() - offset, location);
+        if (isLarge) {
+            tail.appendLargePayload(entry.array());
+            checksum = computeEntryChecksum(output.array(), offset, headerLength, entry.array(), location);
         } else {
-            frame.appendReference(entry.payload());
-            checksum = computeEntryChecksum(output.array(), offset, headerLength, entry.payload(), location);
+            output.writeBytes(entry.array(), entry.offset(), entry.length());
+            checksum = computeChecksum(output.array(), offset, output.size() - offset, location);
         }
         output.setInt(offset + CHECKSUM_OFFSET, checksum);
-        return frameOffset;
+        return location;
     }
 
-    static void writeState(ByteWriter output, int groupId, GroupState state) {
-        writeRecordHeader(output, STATE, groupId);
-        STATE_CODEC.write(output, state);
+    static void writeState(LogTail tail, int groupId, GroupState state) {
+        STATE_CODEC.write(beginRecord(tail, STATE, groupId, 0), state);
     }
 
-    static void writeRemoval(ByteWriter output, int groupId) {
-        writeRecordHeader(output, REMOVAL, groupId);
+    static void writeRemoval(LogTail tail, int groupId) {
+        beginRecord(tail, REMOVAL, groupId, 0);
     }
 
     /** Returns the frame at {@code offset}, or null if no valid one starts there. */
@@ -147,6 +160,7 @@ final class WalFormat {
     static void readRecords(byte[] segment, int segmentId, Frame frame, RecordVisitor visitor) throws IOException {
         ByteReader input =
                 new ByteReader(segment, frame.offset() + FRAME_HEADER_BYTES, frame.length() - FRAME_HEADER_BYTES);
+        EntryView entry = new EntryView();
         while (input.hasRemaining()) {
             byte type = input.readByte();
             int groupId = Math.toIntExact(input.readSignedVarLong());
@@ -155,8 +169,8 @@ final class WalFormat {
                     int offset = input.position();
                     int length = input.readInt();
                     input.skip(length - Integer.BYTES);
-                    long location = toLocation(segmentId, offset);
-                    visitor.visitEntry(groupId, readEntry(segment, offset, length, location), location, length);
+                    readEntryHeader(segment, offset, entry);
+                    visitor.visitEntry(groupId, entry, toLocation(segmentId, offset), length);
                 }
                 case STATE -> visitor.visitState(groupId, STATE_CODEC.read(input));
                 case REMOVAL -> visitor.visitRemoval(groupId);
@@ -165,25 +179,31 @@ final class WalFormat {
         }
     }
 
-    static LogEntry readEntry(byte[] bytes, int offset, int length, long location) throws IOException {
-        ByteReader input = new ByteReader(bytes, offset, length);
-        return readEntry(input, length, location, _ -> input.readBytes(input.remaining()));
+    /** Points {@code target} at the entry of {@code length} bytes at {@code location}, which {@code tail} holds. */
+    static void viewEntry(LogTail tail, long location, int length, EntryView target) {
+        byte[] page = tail.getArray(location);
+        int offset = tail.getOffset(location);
+        int headerLength = readEntryHeader(page, offset, target);
+        int payloadLength = length - headerLength;
+        if (payloadLength < LargeArrays.MIN_BYTES) {
+            target.setPayload(page, offset + headerLength, payloadLength);
+        } else {
+            target.setPayload(tail.getArray(location + headerLength), 0, payloadLength);
+        }
     }
 
-    /** Reads an entry of {@code length} bytes, of which {@code input} holds at least what precedes the payload. */
-    static LogEntry readEntry(ByteReader input, int length, long location, PayloadReader payloads) throws IOException {
-        int offset = input.position();
+    /** Verifies an entry of {@code length} bytes, of which {@code prefix} holds at least what precedes the payload. */
+    static LogEntry readEntry(byte[] prefix, int length, long location, PayloadReader payloads) throws IOException {
+        ByteReader input = new ByteReader(prefix);
         int storedLength = input.readInt();
         int checksum = input.readInt();
         try {
-            long term = input.readVarLong();
-            long index = input.readVarLong();
-            Membership membership = input.readBoolean() ? MEMBERSHIP_CODEC.read(input) : null;
-            int headerLength = input.position() - offset;
+            EntryView header = new EntryView();
+            int headerLength = readEntryHeader(prefix, 0, header);
             byte[] payload = payloads.readPayload(headerLength);
             if (storedLength == length
-                    && checksum == computeEntryChecksum(input.array(), offset, headerLength, payload, location)) {
-                return new LogEntry(term, index, payload, membership);
+                    && checksum == computeEntryChecksum(prefix, 0, headerLength, payload, location)) {
+                return new LogEntry(header.term(), header.index(), payload, header.membership());
             }
         } catch (RuntimeException e) {
             throw new CorruptLogException(getSegmentId(location), getOffset(location), e);
@@ -191,9 +211,27 @@ final class WalFormat {
         throw new CorruptLogException(getSegmentId(location), getOffset(location));
     }
 
-    private static void writeRecordHeader(ByteWriter output, byte type, int groupId) {
+    /** Reads what precedes the payload of the entry at {@code offset} into {@code target}, and returns its length. */
+    private static int readEntryHeader(byte[] bytes, int offset, EntryView target) {
+        ByteReader input = new ByteReader(bytes, offset, bytes.length - offset);
+        input.skip(CHECKED_BYTES_OFFSET);
+        long term = input.readVarLong();
+        long index = input.readVarLong();
+        if (!input.readBoolean()) {
+            target.setHeader(term, index, null);
+            return input.position() - offset;
+        }
+        // Passing input to the codec would make the JIT allocate it for every entry.
+        ByteReader rest = new ByteReader(bytes, input.position(), input.remaining());
+        target.setHeader(term, index, MEMBERSHIP_CODEC.read(rest));
+        return rest.position() - offset;
+    }
+
+    private static ByteWriter beginRecord(LogTail tail, byte type, int groupId, int payloadBytes) {
+        ByteWriter output = tail.reserve(TYPICAL_RECORD_HEADER_BYTES + payloadBytes);
         output.writeByte(type);
         output.writeSignedVarLong(groupId);
+        return output;
     }
 
     private static int computeChecksum(byte[] bytes, int offset, int length, long location) {
@@ -203,15 +241,15 @@ final class WalFormat {
 
     private static int computeChecksum(List<ByteBuffer> parts, long location) {
         CRC32C checksum = new CRC32C();
-        parts.forEach(checksum::update);
+        int skippedBytes = CHECKED_BYTES_OFFSET;
+        for (ByteBuffer part : parts) {
+            checksum.update(part.duplicate().position(part.position() + skippedBytes));
+            skippedBytes = 0;
+        }
         return (int) checksum.getValue() ^ Long.hashCode(location);
     }
 
     private static int computeEntryChecksum(byte[] header, int offset, int length, byte[] payload, long location) {
-        return computeChecksum(
-                List.of(
-                        ByteBuffer.wrap(header, offset + CHECKED_BYTES_OFFSET, length - CHECKED_BYTES_OFFSET),
-                        ByteBuffer.wrap(payload)),
-                location);
+        return computeChecksum(List.of(ByteBuffer.wrap(header, offset, length), ByteBuffer.wrap(payload)), location);
     }
 }

@@ -1,6 +1,6 @@
 package io.lockstep.replication.wal;
 
-import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
@@ -23,13 +23,13 @@ public final class WriteAheadLog {
 
     private final NodeRuntime runtime;
     private final EventLoop loop;
-    private final ReplicationOptions options;
+
     private final Map<Integer, GroupLog> groups = new TreeMap<>();
     private final SegmentFiles files;
     private final FrameWriter writer;
     private final SegmentCollector collector;
     private final long damageId;
-    private long cachedBytes;
+
     private long appendedEntryCount;
     private long tickCount;
     private volatile long sizeBytes;
@@ -38,7 +38,7 @@ public final class WriteAheadLog {
     private WriteAheadLog(NodeRuntime runtime, int lane, ReplicationOptions options) throws IOException {
         this.runtime = runtime;
         this.loop = runtime.loop(lane);
-        this.options = options;
+
         WalDirectory directory = new WalDirectory(runtime.disk(), lane);
         WalReplay.Result replayed = WalReplay.replayLog(directory, new ReplayVisitor());
         groups.values().forEach(GroupLog::finishReplay);
@@ -47,7 +47,7 @@ public final class WriteAheadLog {
         for (int segmentId : replayed.segmentSizes().keySet()) {
             files.openSegment(segmentId);
         }
-        this.writer = new FrameWriter(runtime, loop, files, options.segmentBytes(), replayed);
+        this.writer = new FrameWriter(runtime, loop, files, options, replayed);
         this.collector = new SegmentCollector(runtime, loop, options, files, writer, groups.values());
         runtime.metrics().gauge("lockstep.wal.size.bytes", Tags.of("lane", Integer.toString(lane)), this, wal ->
                 (double) wal.sizeBytes);
@@ -71,7 +71,7 @@ public final class WriteAheadLog {
         GroupLog group = groups.remove(groupId);
         if (group != null) {
             group.close();
-            WalFormat.writeRemoval(writer.openFrame().output(), groupId);
+            WalFormat.writeRemoval(writer.tail(), groupId);
         }
     }
 
@@ -80,7 +80,7 @@ public final class WriteAheadLog {
     }
 
     public boolean hasWriteCapacity() {
-        return !diskAlmostFull && writer.openFrame().size() < MAX_UNWRITTEN_BYTES_FOR_CLIENTS;
+        return !diskAlmostFull && writer.getOpenFrameBytes() < MAX_UNWRITTEN_BYTES_FOR_CLIENTS;
     }
 
     public long appendedEntryCount() {
@@ -98,19 +98,12 @@ public final class WriteAheadLog {
 
     /** Starts to make all earlier changes durable. Returns false if some must wait for a write in progress. */
     public boolean flush() {
-        shrinkCaches();
+        evictPages();
         return writer.flush();
     }
 
-    /** Evicts entries that are on disk, if the caches are over their limit. */
-    private void shrinkCaches() {
-        if (cachedBytes > options.cacheBytes()) {
-            long exemptBytes = options.cacheBytes() / 2 / groups.size();
-            groups.values().forEach(group -> group.shrinkCache(exemptBytes));
-        }
-        if (runtime.largeArrays().getPool().isAwaited()) {
-            groups.values().forEach(GroupLog::evictLargeEntries);
-        }
+    private void evictPages() {
+        writer.tail().evictPages(writer.durableLocation());
     }
 
     public void tick() {
@@ -118,7 +111,7 @@ public final class WriteAheadLog {
             loop.runBlocking(
                     runtime.disk()::usableBytes, bytes -> diskAlmostFull = bytes < RESERVED_DISK_BYTES, runtime::halt);
         }
-        shrinkCaches();
+        evictPages();
         collector.collectOldestSegment(diskAlmostFull);
         sizeBytes = writer.sumSegmentBytes();
     }
@@ -144,21 +137,17 @@ public final class WriteAheadLog {
     }
 
     boolean acceptsEntries() {
-        return writer.openFrame().size() < MAX_UNWRITTEN_BYTES;
+        return writer.getOpenFrameBytes() < MAX_UNWRITTEN_BYTES;
     }
 
     void countAppendedEntry() {
         appendedEntryCount++;
     }
 
-    void addCachedBytes(long byteCount) {
-        cachedBytes += byteCount;
-    }
-
     private final class ReplayVisitor implements WalFormat.RecordVisitor {
         @Override
-        public void visitEntry(int groupId, LogEntry entry, long location, int length) {
-            openGroup(groupId).replayEntry(entry, location, length);
+        public void visitEntry(int groupId, EntryView header, long location, int length) {
+            openGroup(groupId).replayEntry(header, location, length);
         }
 
         @Override
