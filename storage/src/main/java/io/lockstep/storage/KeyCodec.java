@@ -84,19 +84,53 @@ public final class KeyCodec {
         }
     }
 
+    /** Like {@link #writeValue}, for the {@link RowCodec} field at {@code offset}. Only decimals and arrays allocate. */
+    public static void writeField(ByteWriter output, byte[] row, int offset) {
+        if (RowCodec.isLong(row, offset)) {
+            writeLong(output, RowCodec.readLong(row, offset));
+        } else {
+            writeOtherField(output, row, offset);
+        }
+    }
+
+    public static void writeField(ByteWriter output, PackedRow row, int index) {
+        writeField(output, row.array(), row.getFieldOffset(index));
+    }
+
+    public static void writeField(ByteWriter output, byte[] row, int offset, boolean descending, boolean nullsFirst) {
+        if (RowCodec.isNull(row, offset)) {
+            writeValue(output, null, descending, nullsFirst);
+            return;
+        }
+        int start = output.size();
+        writeField(output, row, offset);
+        if (descending) {
+            invertFrom(output, start);
+        }
+    }
+
+    private static void writeOtherField(ByteWriter output, byte[] row, int offset) {
+        int start = RowCodec.payloadOffset(row, offset);
+        int end = RowCodec.skipField(row, offset);
+        switch (RowCodec.typeAt(row, offset)) {
+            case TEXT, BYTES -> writeString(output, row, start, end);
+            case DOUBLE -> writeDouble(output, RowCodec.readDouble(row, offset));
+            case UUID_VALUE -> {
+                output.writeByte(UUID_TAG);
+                output.writeBytes(row, start, end - start);
+            }
+            case NULL, BOOLEAN, LONG, DECIMAL, ARRAY -> writeValue(output, RowCodec.readValue(row, offset));
+        }
+    }
+
     private static void writeOtherValue(ByteWriter output, @Nullable Object value) {
         switch (value) {
             case null -> output.writeByte(NULL_LAST);
-            case String text -> writeString(output, text.getBytes(UTF_8));
-            case byte[] bytes -> writeString(output, bytes);
+            case String text -> writeOtherValue(output, text.getBytes(UTF_8));
+            case byte[] bytes -> writeString(output, bytes, 0, bytes.length);
             case Boolean flag -> output.writeByte(flag ? TRUE : FALSE);
             case BigDecimal decimal -> writeDecimal(output, decimal);
-            case Double number -> {
-                // Adding 0.0 turns -0.0 into 0.0.
-                long bits = Double.doubleToLongBits(number + 0.0);
-                output.writeByte(DOUBLE);
-                output.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
-            }
+            case Double number -> writeDouble(output, number);
             case UUID uuid -> {
                 output.writeByte(UUID_TAG);
                 output.writeLong(uuid.getMostSignificantBits());
@@ -135,19 +169,26 @@ public final class KeyCodec {
         return value < 0 ? INTEGER_ZERO - byteCount : INTEGER_ZERO + byteCount;
     }
 
-    private static void writeString(ByteWriter output, byte[] bytes) {
-        output.reserve(bytes.length + 2);
+    private static void writeDouble(ByteWriter output, double value) {
+        // Adding 0.0 turns -0.0 into 0.0.
+        long bits = Double.doubleToLongBits(value + 0.0);
+        output.writeByte(DOUBLE);
+        output.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
+    }
+
+    private static void writeString(ByteWriter output, byte[] bytes, int start, int end) {
+        output.reserve(end - start + 2);
         output.writeByte(STRING);
-        int copiedLength = 0;
-        for (int index = 0; index < bytes.length; index++) {
+        int copiedEnd = start;
+        for (int index = start; index < end; index++) {
             if (bytes[index] == TERMINATOR || bytes[index] == ESCAPE) {
-                output.writeBytes(bytes, copiedLength, index - copiedLength);
+                output.writeBytes(bytes, copiedEnd, index - copiedEnd);
                 output.writeByte(ESCAPE);
                 output.writeByte(bytes[index] + 1);
-                copiedLength = index + 1;
+                copiedEnd = index + 1;
             }
         }
-        output.writeBytes(bytes, copiedLength, bytes.length - copiedLength);
+        output.writeBytes(bytes, copiedEnd, end - copiedEnd);
         output.writeByte(TERMINATOR);
     }
 

@@ -17,13 +17,18 @@ public final class ExpressionCompiler {
     private static final int BYTES_PER_NODE = 32;
 
     private final Function<Expression, Evaluator> subqueryCompiler;
+    private final Function<Expression, @Nullable Evaluator> overrides;
     private final boolean isResumable;
     private long nodeCount;
 
     /** Null unless resumable expressions are being compiled. */
     private @Nullable VolatileResults volatileResults;
 
-    private ExpressionCompiler(Function<Expression, Evaluator> subqueryCompiler, boolean isResumable) {
+    private ExpressionCompiler(
+            Function<Expression, Evaluator> subqueryCompiler,
+            Function<Expression, @Nullable Evaluator> overrides,
+            boolean isResumable) {
+        this.overrides = overrides;
         this.subqueryCompiler = subqueryCompiler;
         this.isResumable = isResumable;
     }
@@ -33,16 +38,22 @@ public final class ExpressionCompiler {
      * to one execution. Those of one list must be evaluated in order, and after an exception for the same row again.
      */
     public static ExpressionCompiler createResumable(Function<Expression, Evaluator> subqueryCompiler) {
-        return new ExpressionCompiler(subqueryCompiler, true);
+        return new ExpressionCompiler(subqueryCompiler, _ -> null, true);
     }
 
     /** Compiles an expression that has no subquery. */
     public static Evaluator compile(Expression expression) {
-        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery, false).createEvaluator(expression);
+        return compile(expression, _ -> null);
+    }
+
+    /** Uses the evaluator of {@code overrides} for each subexpression for which it returns one. */
+    public static Evaluator compile(Expression expression, Function<Expression, @Nullable Evaluator> overrides) {
+        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery, overrides, false).createEvaluator(expression);
     }
 
     public static Evaluator[] compileAll(List<? extends Expression> expressions) {
-        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery, false).createEvaluators(expressions);
+        return new ExpressionCompiler(ExpressionCompiler::refuseSubquery, _ -> null, false)
+                .createEvaluators(expressions);
     }
 
     public Evaluator[] createEvaluators(List<? extends Expression> expressions) {
@@ -95,9 +106,18 @@ public final class ExpressionCompiler {
         return evaluators;
     }
 
-    private Evaluator compileNode(Expression expression) {
+    private void countNode() {
         nodeCount++;
         WorkMeter.chargeMemory(BYTES_PER_NODE);
+    }
+
+    private Evaluator compileNode(Expression expression) {
+        Evaluator override = overrides.apply(expression);
+        if (override != null) {
+            Expressions.forEachNode(expression, _ -> countNode());
+            return override;
+        }
+        countNode();
         Evaluator evaluator = createNodeEvaluator(expression);
         return volatileResults != null && Expressions.isVolatileNode(expression)
                 ? volatileResults.memoizeTerm(evaluator)

@@ -40,11 +40,11 @@ public final class ArithmeticOperators {
     private static void defineIntegerArithmetic(FunctionDefinitions functions, TypeKind left, TypeKind right) {
         TypeKind kind = left.length() > right.length() ? left : right;
         String signature = "(" + left.catalogName() + ", " + right.catalogName() + "): " + kind.catalogName();
-        functions.addBinary("+" + signature, (Long a, Long b) -> applyExact(Math::addExact, a, b, kind));
-        functions.addBinary("-" + signature, (Long a, Long b) -> applyExact(Math::subtractExact, a, b, kind));
-        functions.addBinary("*" + signature, (Long a, Long b) -> applyExact(Math::multiplyExact, a, b, kind));
-        functions.addBinary("/" + signature, (Long a, Long b) -> applyExact(Math::divideExact, a, b, kind));
-        functions.addBinary("% mod" + signature, (Long a, Long b) -> applyExact((x, y) -> x % y, a, b, kind));
+        functions.addIntegerBinary("+" + signature, (a, b) -> applyExact(Math::addExact, a, b, kind));
+        functions.addIntegerBinary("-" + signature, (a, b) -> applyExact(Math::subtractExact, a, b, kind));
+        functions.addIntegerBinary("*" + signature, (a, b) -> applyExact(Math::multiplyExact, a, b, kind));
+        functions.addIntegerBinary("/" + signature, (a, b) -> applyExact(Math::divideExact, a, b, kind));
+        functions.addIntegerBinary("% mod" + signature, (a, b) -> applyExact((x, y) -> x % y, a, b, kind));
     }
 
     private static void defineIntegerFunctions(FunctionDefinitions functions, TypeKind kind) {
@@ -56,16 +56,15 @@ public final class ArithmeticOperators {
                 "abs @" + unary, (Long value) -> value < 0 ? applyExact(Math::subtractExact, 0, value, kind) : value);
         functions.addUnary("~" + unary, (Long value) -> ~value);
         String binary = "(" + name + ", " + name + "): " + name;
-        functions.addBinary("&" + binary, (Long a, Long b) -> a & b);
-        functions.addBinary("|" + binary, (Long a, Long b) -> a | b);
-        functions.addBinary("#" + binary, (Long a, Long b) -> a ^ b);
+        functions.addIntegerBinary("&" + binary, (a, b) -> a & b);
+        functions.addIntegerBinary("|" + binary, (a, b) -> a | b);
+        functions.addIntegerBinary("#" + binary, (a, b) -> a ^ b);
         int unusedBits = Long.SIZE - kind.length() * Byte.SIZE;
         int distanceMask = kind == TypeKind.BIGINT ? Long.SIZE - 1 : Integer.SIZE - 1;
         String shift = "(" + name + ", int4): " + name;
-        functions.addBinary(
-                "<<" + shift,
-                (Long value, Long distance) -> value << (distance & distanceMask) << unusedBits >> unusedBits);
-        functions.addBinary(">>" + shift, (Long value, Long distance) -> value >> (distance & distanceMask));
+        functions.addIntegerBinary(
+                "<<" + shift, (value, distance) -> value << (distance & distanceMask) << unusedBits >> unusedBits);
+        functions.addIntegerBinary(">>" + shift, (value, distance) -> value >> (distance & distanceMask));
     }
 
     private static long applyExact(LongBinaryOperator operator, long left, long right, TypeKind kind) {

@@ -28,6 +28,10 @@ final class FunctionDefinitions {
         add(declaration, Volatility.IMMUTABLE, true, body);
     }
 
+    void addIntegerBinary(String declaration, ScalarFunction.IntegerBinary body) {
+        addBinary(declaration, body);
+    }
+
     void addImmutable(String declaration, ScalarFunction.Unary<Object[]> body) {
         addStrict(declaration, Volatility.IMMUTABLE, (arguments, _) -> body.apply(arguments));
     }

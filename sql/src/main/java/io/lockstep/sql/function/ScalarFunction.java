@@ -42,6 +42,17 @@ public record ScalarFunction(
         Object apply(A left, B right);
     }
 
+    /** A {@link Binary} function of integers, which packed rows call without boxing. */
+    @FunctionalInterface
+    public interface IntegerBinary extends Binary<Long, Long> {
+        long applyAsLong(long left, long right);
+
+        @Override
+        default Object apply(Long left, Long right) {
+            return applyAsLong(left, right);
+        }
+    }
+
     /** Any other function. */
     @FunctionalInterface
     public non-sealed interface General extends Body {

@@ -1,0 +1,57 @@
+package io.lockstep.sql.packed;
+
+import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.PackedRow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters and scratch state of {@link PackedExpression}s. It is reusable, by one thread at a time. Subclasses add
+ * the clock and the other parts of a statement's context.
+ */
+public class PackedContext implements EvaluationContext {
+    private static final int MIN_CACHED_PARAMETER_BYTES = 256;
+
+    private final PackedRow parameters = new PackedRow();
+    /** Large parameters are decoded once instead of once per row. */
+    private @Nullable Object @Nullable [] decodedParameters;
+
+    /** The input of the current evaluation. */
+    PackedRow row = parameters;
+    /** Whether the last {@link IntegerOperand} that was evaluated is null. */
+    boolean isNull;
+
+    public final void setParameters(byte[] bytes, int offset, int length) {
+        parameters.wrap(bytes, offset, length);
+        decodedParameters = null;
+    }
+
+    /** Releases the parameters, which may be large. */
+    public final void clearParameters() {
+        parameters.clear();
+        decodedParameters = null;
+    }
+
+    public final PackedRow parameters() {
+        return parameters;
+    }
+
+    @Override
+    public final @Nullable Object getParameter(int index) {
+        if (parameters.getFieldLength(index) < MIN_CACHED_PARAMETER_BYTES) {
+            return parameters.decodeField(index);
+        }
+        if (decodedParameters == null) {
+            decodedParameters = new Object[parameters.fieldCount()];
+        }
+        if (decodedParameters[index] == null) {
+            decodedParameters[index] = decodeMetered(parameters, index);
+        }
+        return decodedParameters[index];
+    }
+
+    static @Nullable Object decodeMetered(PackedRow source, int index) {
+        ValueCosts.chargeEncodedRow(source.getFieldLength(index));
+        return source.decodeField(index);
+    }
+}
