@@ -45,6 +45,7 @@ public final class ClusterMember {
     private Runnable identityListener = () -> {};
     private boolean savingIdentity;
     private int joinAttemptCount;
+    private long predecessor;
 
     /** Must be called on lane 0, where {@code onJoined} later runs. */
     public ClusterMember(
@@ -137,11 +138,14 @@ public final class ClusterMember {
             // Heartbeats normally restore contact. A join, which costs the complete metadata, is the last resort.
             return;
         }
+        contactNodeIds.forEach(this::sendJoinTo);
+    }
+
+    private void sendJoinTo(int nodeId) {
         long clusterId = storedIdentity == null ? 0 : storedIdentity.clusterId();
-        for (int nodeId : contactNodeIds) {
-            endpoint.send(
-                    Service.CONTROLLER.addressOn(nodeId), new FeedMessage.Join(descriptor, incarnation, clusterId));
-        }
+        endpoint.send(
+                Service.CONTROLLER.addressOn(nodeId),
+                new FeedMessage.Join(descriptor, incarnation, clusterId, predecessor));
     }
 
     private void addContact(NodeDescriptor contact) {
@@ -161,6 +165,11 @@ public final class ClusterMember {
             addContact(leader);
         } else if (message instanceof FeedMessage.JoinRefused refusal && refusal.incarnation() == incarnation) {
             runtime.halt(new IllegalStateException(refusal.reason()));
+        } else if (message instanceof FeedMessage.JoinChallenge challenge) {
+            if (challenge.incarnation() == incarnation) {
+                predecessor = challenge.predecessor();
+                sendJoinTo(sender.nodeId());
+            }
         } else if (message instanceof FeedMessage.CompleteState state) {
             onCompleteState(sender, state);
         } else if (current != null) {
@@ -203,7 +212,7 @@ public final class ClusterMember {
         if (update.baseCut() == null || !isRegistered(metadata)) {
             return;
         }
-        MutableClusterView view = new MutableClusterView(metadata, update.baseCut());
+        MutableClusterView view = new MutableClusterView(metadata, update.baseCut(), incarnation);
         NodeReporter reporter = new NodeReporter(endpoint, runtime.network(), view, replicationHosts);
         Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
                 .register(runtime.metrics());

@@ -15,8 +15,15 @@ public sealed interface FeedMessage extends Message {
      * Registers a process. The leader answers with a {@link CompleteState}, other nodes with a {@link Redirect}.
      *
      * @param clusterId the cluster that the node's disk belongs to, or 0 for an empty disk
+     * @param predecessor the incarnation from the latest {@link JoinChallenge}, or 0
      */
-    record Join(NodeDescriptor descriptor, long incarnation, long clusterId) implements FeedMessage {}
+    record Join(NodeDescriptor descriptor, long incarnation, long clusterId, long predecessor) implements FeedMessage {}
+
+    /**
+     * Asks the process {@code incarnation} to name the process that it replaces. One that has exited cannot, so its
+     * delayed {@link Join} never displaces its successor.
+     */
+    record JoinChallenge(long incarnation, long predecessor) implements FeedMessage {}
 
     record Redirect(NodeDescriptor leader) implements FeedMessage {}
 

@@ -17,6 +17,7 @@ import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.MetadataDelta;
 import io.lockstep.protocol.Service;
+import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.replication.ReplicationHost;
@@ -111,8 +112,11 @@ public final class ControllerLeader {
                 publisher.answerHeartbeat(sender.nodeId(), heartbeat, 0);
                 advanceCommands();
             }
-            case FeedMessage.Join join -> pendingJoins.put(sender.nodeId(), join);
-            case ControllerMessage.Execute(UUID requestId, ControllerCommand command) -> {
+            case FeedMessage.Join join -> onJoin(sender, join);
+            case ControllerMessage.Execute execute
+            when !nodes.isRegistered(sender.nodeId(), execute.incarnation()) ->
+                responder.accept(new ControllerMessage.RetryLater("this node to rejoin the cluster"));
+            case ControllerMessage.Execute(UUID requestId, long _, ControllerCommand command) -> {
                 commands.execute(sender.nodeId(), requestId, command);
                 responses.addWaiter(requestId, responder);
                 advanceCommands();
@@ -195,6 +199,17 @@ public final class ControllerLeader {
         cutMerger.updateSpans();
         draft.recordViewLag(MILLISECONDS.toNanos(backlogMonitor.getCommonLagMillis()));
         draft.schedule(BACKLOG_INTERVAL_NANOS, this::measureBacklog);
+    }
+
+    private void onJoin(Address sender, FeedMessage.Join join) {
+        ClusterNode registered = draft.metadata().findNode(sender.nodeId());
+        if (registered == null
+                || registered.incarnation() == join.incarnation()
+                || registered.incarnation() == join.predecessor()) {
+            pendingJoins.put(sender.nodeId(), join);
+        } else {
+            endpoint.send(sender, new FeedMessage.JoinChallenge(join.incarnation(), registered.incarnation()));
+        }
     }
 
     private void admitNode(FeedMessage.Join join) {

@@ -105,9 +105,13 @@ public final class NodeTracker {
         return true;
     }
 
+    boolean isRegistered(int nodeId, long incarnation) {
+        ClusterNode node = metadata.findNode(nodeId);
+        return node != null && node.incarnation() == incarnation;
+    }
+
     void recordStatus(NodeStatus status) {
-        ClusterNode node = metadata.findNode(status.nodeId());
-        if (node == null || node.incarnation() != status.incarnation()) {
+        if (!isRegistered(status.nodeId(), status.incarnation())) {
             return;
         }
         Observation observation = getObservation(status.nodeId());

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.controller.state.LedgerRecord.AdvisoryLock;
@@ -25,11 +26,9 @@ final class SessionResources {
         this.nodes = nodes;
     }
 
+    /** Requires that the request came from the registered process of {@code nodeId}. */
     Session identifySession(int nodeId, long sessionId) {
-        ClusterNode node = draft.metadata().findNode(nodeId);
-        if (node == null) {
-            throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "node " + nodeId + " is not a member of the cluster");
-        }
+        ClusterNode node = requireNonNull(draft.metadata().findNode(nodeId));
         return new Session(nodeId, node.incarnation(), sessionId);
     }
 
@@ -75,9 +74,7 @@ final class SessionResources {
     }
 
     boolean isOrphaned(Session owner) {
-        ClusterNode node = draft.metadata().findNode(owner.nodeId());
-        return node == null
-                || node.incarnation() != owner.incarnation()
+        return !nodes.isRegistered(owner.nodeId(), owner.incarnation())
                 || nodes.getSilenceNanos(owner.nodeId()) > OWNER_TIMEOUT_NANOS;
     }
 

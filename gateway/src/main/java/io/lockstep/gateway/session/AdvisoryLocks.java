@@ -132,8 +132,6 @@ public final class AdvisoryLocks {
     }
 
     private void sendUnlock(String key, LoopFuture<Void> released) {
-        session.lane()
-                .controller()
-                .unlock(session.processId(), key, false, () -> released.complete(null), _ -> sendUnlock(key, released));
+        session.lane().controller().unlock(session.processId(), key, false, () -> released.complete(null));
     }
 }

@@ -1,6 +1,5 @@
 package io.lockstep.gateway.session;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.lane.Lane;
@@ -112,9 +111,7 @@ public final class TableLocks {
                     lane.loop().random().nextLong(), lane.loop().random().nextLong());
         }
         int nodeId = lane.runtime().nodeId();
-        long incarnation =
-                requireNonNull(lane.cluster().metadata().nodes().get(nodeId)).incarnation();
-        return new TableLock(ownerId, nodeId, incarnation, tableIds, null, pinnedIds, reservedNames);
+        return new TableLock(ownerId, nodeId, lane.cluster().incarnation(), tableIds, null, pinnedIds, reservedNames);
     }
 
     /** Never fails. */

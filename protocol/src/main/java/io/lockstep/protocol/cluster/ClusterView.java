@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * read the cut first. Roles are created only after the first cut and metadata have arrived.
  */
 public interface ClusterView {
+    /** Returns the {@link ClusterNode#incarnation} of this process. */
+    long incarnation();
+
     ClusterMetadata metadata();
 
     Cut latestCut();

@@ -14,7 +14,9 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -34,6 +36,9 @@ public final class ControllerClient {
     private final RpcEndpoint rpc;
     private final EventLoop loop;
     private final ClusterView cluster;
+
+    /** By session id, the request for a lock that timed out, and that the controller may still run. */
+    private final Map<Long, ControllerMessage.Execute> unresolvedLockRequests = new HashMap<>();
 
     public ControllerClient(NodeRuntime runtime, int lane, ClusterView cluster) {
         this.rpc = RpcEndpoint.bindClient(runtime.network(), lane);
@@ -89,7 +94,7 @@ public final class ControllerClient {
      */
     public void revertChange(UUID changeId, LongConsumer onEffective, Consumer<SqlError> onError) {
         execute(new ControllerCommand.RevertChange(changeId), onEffective, error -> {
-            if (error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN)) {
+            if (isOutcomeUnknown(error)) {
                 revertChange(changeId, _ -> {}, _ -> {});
             }
             onError.accept(error);
@@ -118,17 +123,31 @@ public final class ControllerClient {
 
     /**
      * Tries once to take a cluster-wide advisory lock. The caller counts reentrant acquisitions. Locks are released
-     * when their node restarts or has been down for 30 seconds.
+     * when their node restarts or has been down for 30 seconds. After an error, the caller must {@link #unlock}.
      *
      * @param sessionId identifies the owner within this process
      */
     public void tryLock(
             long sessionId, String key, boolean shared, Consumer<Boolean> onResult, Consumer<SqlError> onError) {
-        execute(new ControllerCommand.TryLock(sessionId, key, shared), value -> onResult.accept(value != 0), onError);
+        var request = createRequest(createRequestId(), new ControllerCommand.TryLock(sessionId, key, shared));
+        send(request, value -> onResult.accept(value != 0), error -> {
+            if (isOutcomeUnknown(error)) {
+                unresolvedLockRequests.put(sessionId, request);
+            }
+            onError.accept(error);
+        });
     }
 
-    public void unlock(long sessionId, String key, boolean shared, Runnable onDone, Consumer<SqlError> onError) {
-        execute(new ControllerCommand.Unlock(sessionId, key, shared), _ -> onDone.run(), onError);
+    /** Releases a lock, retrying until the controller confirms. No earlier request of the session takes effect later. */
+    public void unlock(long sessionId, String key, boolean shared, Runnable onDone) {
+        ControllerMessage.Execute unresolved = unresolvedLockRequests.remove(sessionId);
+        if (unresolved != null) {
+            Runnable retry = () -> unlock(sessionId, key, shared, onDone);
+            sendUntilResolved(unresolved, _ -> retry.run(), retry);
+        } else {
+            var request = createRequest(createRequestId(), new ControllerCommand.Unlock(sessionId, key, shared));
+            sendUntilResolved(request, _ -> onDone.run(), onDone);
+        }
     }
 
     /**
@@ -139,7 +158,14 @@ public final class ControllerClient {
      */
     public void openChangeFeed(
             long sessionId, int relationId, long startCut, LongConsumer onOpened, Consumer<SqlError> onError) {
-        execute(new ControllerCommand.OpenChangeFeed(sessionId, relationId, startCut), onOpened, onError);
+        var request =
+                createRequest(createRequestId(), new ControllerCommand.OpenChangeFeed(sessionId, relationId, startCut));
+        send(request, onOpened, error -> {
+            if (isOutcomeUnknown(error)) {
+                sendUntilResolved(request, dataflowId -> closeChangeFeed(sessionId, dataflowId), () -> {});
+            }
+            onError.accept(error);
+        });
     }
 
     /** Stops a change feed of {@code sessionId}, retrying until the controller confirms. */
@@ -200,14 +226,36 @@ public final class ControllerClient {
 
     private Cancellable execute(
             UUID requestId, ControllerCommand command, LongConsumer onValue, Consumer<SqlError> onError) {
-        Call call = new Call(
-                new ControllerMessage.Execute(requestId, command), TIMEOUT_NANOS, unwrapValue(onValue), onError);
+        Call call = new Call(createRequest(requestId, command), TIMEOUT_NANOS, unwrapValue(onValue), onError);
         call.send();
         return () -> {
             if (!call.finished) {
                 execute(new ControllerCommand.Cancel(requestId), _ -> {}, _ -> {});
             }
         };
+    }
+
+    private ControllerMessage.Execute createRequest(UUID requestId, ControllerCommand command) {
+        return new ControllerMessage.Execute(requestId, cluster.incarnation(), command);
+    }
+
+    private void send(ControllerMessage.Execute request, LongConsumer onValue, Consumer<SqlError> onError) {
+        new Call(request, TIMEOUT_NANOS, unwrapValue(onValue), onError).send();
+    }
+
+    /** Repeats {@code request} until its outcome is recorded, after which a delayed copy of it has no effect. */
+    private void sendUntilResolved(ControllerMessage.Execute request, LongConsumer onValue, Runnable onRefused) {
+        send(request, onValue, error -> {
+            if (isOutcomeUnknown(error)) {
+                sendUntilResolved(request, onValue, onRefused);
+            } else {
+                onRefused.run();
+            }
+        });
+    }
+
+    private static boolean isOutcomeUnknown(SqlError error) {
+        return error.sqlState().equals(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
     }
 
     private static Consumer<Message> unwrapValue(LongConsumer onValue) {

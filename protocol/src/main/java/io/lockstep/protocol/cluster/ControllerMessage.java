@@ -12,8 +12,12 @@ public sealed interface ControllerMessage extends Message {
     RetryLater NOT_LEADER = new RetryLater("a controller leader");
     RetryLater BUILD_RUNNING = new RetryLater("the build");
 
-    /** Runs {@code command} at most once per {@code requestId}. Answered by {@link Completed} or {@link Failed}. */
-    record Execute(UUID requestId, ControllerCommand command) implements ControllerMessage {}
+    /**
+     * Runs {@code command} at most once per {@code requestId}. Answered by {@link Completed} or {@link Failed}.
+     *
+     * @param incarnation the sender's process. Its commands have no effect once another process has replaced it
+     */
+    record Execute(UUID requestId, long incarnation, ControllerCommand command) implements ControllerMessage {}
 
     /** Answered by {@link Cuts} or {@link Failed}. */
     record FetchCuts(long firstNumber, int maxCount) implements ControllerMessage {}

@@ -17,15 +17,26 @@ public final class MutableClusterView implements ClusterView {
     private final AtomicReferenceArray<Cut> recentCuts = new AtomicReferenceArray<>(RECENT_CUT_COUNT);
     private final List<Listener> cutListeners = new CopyOnWriteArrayList<>();
     private final List<Listener> metadataListeners = new CopyOnWriteArrayList<>();
+    private final long incarnation;
     private volatile ClusterMetadata metadata;
     private volatile Cut latestCut;
     private volatile ViewBacklog viewBacklog = ViewBacklog.EMPTY;
     private volatile boolean connected = true;
 
     public MutableClusterView(ClusterMetadata metadata, Cut cut) {
+        this(metadata, cut, /* incarnation= */ 0);
+    }
+
+    public MutableClusterView(ClusterMetadata metadata, Cut cut, long incarnation) {
+        this.incarnation = incarnation;
         this.metadata = metadata;
         this.latestCut = cut;
         recentCuts.set(computeSlot(cut.number()), cut);
+    }
+
+    @Override
+    public long incarnation() {
+        return incarnation;
     }
 
     public void publishMetadata(ClusterMetadata value) {
