@@ -1,7 +1,9 @@
 package io.lockstep.pgwire;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
@@ -66,15 +68,10 @@ public final class BackendMessages {
     /** Writes a tag such as {@code SELECT 20}, without allocating. {@code command} is ASCII. */
     public static void writeCommandComplete(ByteWriter out, String command, long rowCount) {
         int start = beginMessage(out, 'C');
-        byte[] array = out.reserve(command.length() + AsciiWriter.MAX_LENGTH + 2);
-        int offset = out.size();
-        for (int i = 0; i < command.length(); i++) {
-            array[offset++] = (byte) command.charAt(i);
-        }
-        array[offset++] = ' ';
-        offset = AsciiWriter.writeLong(array, offset, rowCount);
-        array[offset] = 0;
-        out.setSize(offset + 1);
+        checkArgument(tryWriteAscii(out, command), "command tag %s is not ASCII", command);
+        out.writeByte(' ');
+        out.setSize(AsciiWriter.writeLong(out.reserve(AsciiWriter.MAX_LENGTH), out.size(), rowCount));
+        out.writeByte(0);
         endMessage(out, start);
     }
 
@@ -222,8 +219,25 @@ public final class BackendMessages {
     }
 
     private static void writeString(ByteWriter out, String value) {
-        out.writeBytes(value.replace('\0', '?').getBytes(UTF_8));
+        if (!tryWriteAscii(out, value)) {
+            out.writeBytes(value.replace('\0', '?').getBytes(UTF_8));
+        }
         out.writeByte(0);
+    }
+
+    /** Returns false, having written nothing, if {@code value} has a zero or non-ASCII character. */
+    private static boolean tryWriteAscii(ByteWriter out, String value) {
+        byte[] array = out.reserve(value.length());
+        int offset = out.size();
+        for (int i = 0; i < value.length(); i++) {
+            char character = value.charAt(i);
+            if (character == 0 || character > Ascii.MAX) {
+                return false;
+            }
+            array[offset + i] = (byte) character;
+        }
+        out.setSize(offset + value.length());
+        return true;
     }
 
     private static void writeEmptyMessage(ByteWriter out, char type) {

@@ -18,9 +18,9 @@ public final class BindMessage {
         this.body = body;
     }
 
-    BindMessage readHeader() {
-        portalName = body.readString();
-        statementName = body.readString();
+    BindMessage readHeader(StringCache strings) {
+        portalName = body.readString(strings);
+        statementName = body.readString(strings);
         valueBytes = body.remaining();
         return this;
     }

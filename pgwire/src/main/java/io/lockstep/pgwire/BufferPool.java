@@ -13,6 +13,7 @@ public final class BufferPool {
 
     private final ArrayDeque<ByteWriter> buffers = new ArrayDeque<>();
     private final MemoryPool sessionMemory;
+    private final StringCache strings = new StringCache();
     private long pooledBytes;
 
     /** Passes from one connection to the next, so it has already grown and is in the CPU cache. */
@@ -62,5 +63,9 @@ public final class BufferPool {
 
     SessionMemory createSessionMemory() {
         return new SessionMemory(sessionMemory);
+    }
+
+    StringCache strings() {
+        return strings;
     }
 }

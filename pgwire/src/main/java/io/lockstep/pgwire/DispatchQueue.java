@@ -31,11 +31,21 @@ public final class DispatchQueue {
         int dispatchTurn(boolean isOverloaded);
     }
 
-    private record Entry(Source source, long enqueuedNanos, long earlierMessageCount) {}
+    /** The reusable queue element of one source. */
+    static final class Entry {
+        private final Source source;
+        private long enqueuedNanos;
+        private long earlierMessageCount;
+
+        Entry(Source source) {
+            this.source = source;
+        }
+    }
 
     private final EventLoop loop;
     private final Queue<Entry> shortTurns = new ArrayDeque<>();
     private final Queue<Entry> longTurns = new ArrayDeque<>();
+    private final Runnable sliceTask = this::runSlice;
     private long messageCount;
     private long scheduledNanos;
     private boolean isScheduled;
@@ -44,30 +54,34 @@ public final class DispatchQueue {
         this.loop = loop;
     }
 
-    void add(Source source, boolean isShort) {
-        (isShort ? shortTurns : longTurns).add(new Entry(source, loop.nowNanos(), messageCount));
-        scheduleSlice();
+    /** Queues {@code entry}, which must not be queued already. */
+    void add(Entry entry, boolean isShort) {
+        entry.enqueuedNanos = loop.nowNanos();
+        entry.earlierMessageCount = messageCount;
+        (isShort ? shortTurns : longTurns).add(entry);
+        scheduleSlice(entry.enqueuedNanos);
     }
 
-    private void scheduleSlice() {
+    private void scheduleSlice(long nowNanos) {
         if (!isScheduled && !(shortTurns.isEmpty() && longTurns.isEmpty())) {
             isScheduled = true;
-            scheduledNanos = loop.nowNanos();
-            loop.executeAtLowPriority(this::runSlice);
+            scheduledNanos = nowNanos;
+            loop.executeAtLowPriority(sliceTask);
         }
     }
 
     private void runSlice() {
+        long nowNanos = loop.nowNanos();
         // As long as the work before it, so that a build or a scan does not starve the clients.
-        long sliceNanos = Math.clamp(loop.nowNanos() - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-        runTurns(shortTurns, sliceNanos);
-        runTurns(longTurns, sliceNanos);
+        long sliceNanos = Math.clamp(nowNanos - scheduledNanos, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+        nowNanos = runTurns(shortTurns, nowNanos, sliceNanos);
+        nowNanos = runTurns(longTurns, nowNanos, sliceNanos);
         isScheduled = false;
-        scheduleSlice();
+        scheduleSlice(nowNanos);
     }
 
-    private void runTurns(Queue<Entry> entries, long sliceNanos) {
-        long startNanos = loop.nowNanos();
+    /** Returns the time at which the last turn ended. */
+    private long runTurns(Queue<Entry> entries, long startNanos, long sliceNanos) {
         long now = startNanos;
         for (int remaining = entries.size(); remaining > 0 && now - startNanos < sliceNanos; remaining--) {
             Entry entry = entries.remove();
@@ -75,5 +89,6 @@ public final class DispatchQueue {
                     && messageCount - entry.earlierMessageCount > OVERLOAD_MESSAGE_COUNT);
             now = loop.nowNanos();
         }
+        return now;
     }
 }

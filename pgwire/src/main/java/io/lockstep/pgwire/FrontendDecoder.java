@@ -3,31 +3,34 @@ package io.lockstep.pgwire;
 import io.lockstep.sql.SqlException;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the body of a simple or extended query message into a call of a {@link FrontendHandler}. */
 final class FrontendDecoder {
     private final MessageReader body;
+    private final StringCache strings;
     private final BindMessage bindMessage;
 
     /** The caller positions {@code body} at each message. */
-    FrontendDecoder(MessageReader body) {
+    FrontendDecoder(MessageReader body, StringCache strings) {
         this.body = body;
+        this.strings = strings;
         this.bindMessage = new BindMessage(body);
     }
 
     /** Returns false if {@code type} is not a frontend message type. */
     boolean tryDispatch(int type, FrontendHandler receiver) {
         switch (type) {
-            case 'B' -> receiver.onBind(bindMessage.readHeader());
+            case 'B' -> receiver.onBind(bindMessage.readHeader(strings));
             case 'E' -> {
-                String portalName = body.readString();
+                String portalName = body.readString(strings);
                 int maxRowCount = Math.max(0, body.readInt());
                 body.expectEnd();
                 receiver.onExecute(portalName, maxRowCount);
             }
             case 'S' -> receiver.onSync();
             case 'D', 'C' -> dispatchDescribeOrClose(type == 'D', receiver);
-            case 'Q', 'P' -> decodeStatement(type).accept(receiver);
+            case 'Q', 'P' -> decodeStatement(type, body, strings).accept(receiver);
             case 'H' -> receiver.onFlush();
             case 'F' -> throw SqlException.unsupported("the FunctionCall message");
             case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
@@ -38,14 +41,16 @@ final class FrontendDecoder {
         return true;
     }
 
-    /** Decodes a Query or Parse message into its call. */
-    Consumer<FrontendHandler> decodeStatement(int type) {
+    /** Decodes a Query or Parse message into its call. Off the loop, {@code strings} is null. */
+    static Consumer<FrontendHandler> decodeStatement(int type, MessageReader body, @Nullable StringCache strings) {
         if (type == 'Q') {
-            String sql = readLastString();
+            // Not cached, because the literals vary.
+            String sql = body.readString();
+            body.expectEnd();
             return receiver -> receiver.onQuery(sql);
         }
-        String statementName = body.readString();
-        String sql = body.readString();
+        String statementName = body.readString(strings);
+        String sql = body.readString(strings);
         int[] parameterTypeOids = new int[body.readUnsignedShort()];
         Arrays.setAll(parameterTypeOids, _ -> body.readInt());
         body.expectEnd();
@@ -54,7 +59,8 @@ final class FrontendDecoder {
 
     private void dispatchDescribeOrClose(boolean isDescribe, FrontendHandler receiver) {
         byte subtype = body.readByte();
-        String name = readLastString();
+        String name = body.readString(strings);
+        body.expectEnd();
         if (subtype == 'P' && isDescribe) {
             receiver.onDescribePortal(name);
         } else if (subtype == 'S' && isDescribe) {
@@ -66,11 +72,5 @@ final class FrontendDecoder {
         } else {
             throw MessageReader.createViolation("invalid Describe or Close message subtype " + subtype);
         }
-    }
-
-    private String readLastString() {
-        String value = body.readString();
-        body.expectEnd();
-        return value;
     }
 }

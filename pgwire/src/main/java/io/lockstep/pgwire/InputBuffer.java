@@ -1,5 +1,7 @@
 package io.lockstep.pgwire;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -105,18 +107,17 @@ final class InputBuffer {
 
     /** Points {@code body} at each complete message in turn, without consuming any, until {@code visitor} rejects a type. */
     void peekMessages(MessageReader body, IntPredicate visitor) {
-        int offset = position;
-        while (buffer != null && buffer.size() - offset > Integer.BYTES) {
-            int length = MessageReader.getInt(buffer.array(), offset + 1);
-            if (length < Integer.BYTES || length >= buffer.size() - offset || length > LARGE_MESSAGE_BYTES) {
+        for (int offset = position, length; (length = peekLength(offset)) != INCOMPLETE; offset += 1 + length) {
+            byte[] array = requireNonNull(buffer).array();
+            body.wrap(array, offset + 1 + Integer.BYTES, length - Integer.BYTES);
+            if (!visitor.test(array[offset])) {
                 return;
             }
-            body.wrap(buffer.array(), offset + 1 + Integer.BYTES, length - Integer.BYTES);
-            if (!visitor.test(buffer.array()[offset])) {
-                return;
-            }
-            offset += 1 + length;
         }
+    }
+
+    boolean isSyncNext() {
+        return peekLength(position) != INCOMPLETE && requireNonNull(buffer).array()[position] == 'S';
     }
 
     /** Returns whether the input is small and has few requests, each of which ends with a Sync or a Query message. */
@@ -124,11 +125,25 @@ final class InputBuffer {
         if (size() > MAX_SHORT_BYTES) {
             return false;
         }
-        int[] requestCount = {0};
-        peekMessages(
-                new MessageReader(),
-                type -> (type != 'S' && type != 'Q') || ++requestCount[0] <= MAX_SHORT_REQUEST_COUNT);
-        return requestCount[0] <= MAX_SHORT_REQUEST_COUNT;
+        int requestCount = 0;
+        for (int offset = position, length; (length = peekLength(offset)) != INCOMPLETE; offset += 1 + length) {
+            byte type = requireNonNull(buffer).array()[offset];
+            if ((type == 'S' || type == 'Q') && ++requestCount > MAX_SHORT_REQUEST_COUNT) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the length field of the message at {@code offset}, or {@link #INCOMPLETE} also if it is invalid or large. */
+    private int peekLength(int offset) {
+        if (buffer == null || buffer.size() - offset <= Integer.BYTES) {
+            return INCOMPLETE;
+        }
+        int length = MessageReader.getInt(buffer.array(), offset + 1);
+        return length < Integer.BYTES || length >= buffer.size() - offset || length > LARGE_MESSAGE_BYTES
+                ? INCOMPLETE
+                : length;
     }
 
     void releaseIfEmpty() {

@@ -1,13 +1,17 @@
 package io.lockstep.pgwire;
 
-import com.google.common.primitives.Ints;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable cursor over the body of one frontend message. A malformed body gives SQLSTATE 08P01. */
 public final class MessageReader {
     private static final byte[] EMPTY = {};
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private byte[] array = EMPTY;
     private int position;
@@ -72,11 +76,21 @@ public final class MessageReader {
 
     /** Reads a zero-terminated string. */
     public String readString() {
+        return readString(null);
+    }
+
+    /** Like {@link #readString()}, through {@code cache} if it is present. */
+    String readString(@Nullable StringCache cache) {
         for (int end = position; end < limit; end++) {
             if (array[end] == 0) {
                 int start = position;
                 position = end + 1;
-                return end == start ? "" : ValueDecoder.decodeUtf8(array, start, end - start);
+                if (end == start) {
+                    return "";
+                }
+                return cache == null
+                        ? ValueDecoder.decodeUtf8(array, start, end - start)
+                        : cache.decodeUtf8(array, start, end - start);
             }
         }
         throw createViolation("invalid string in message");
@@ -93,7 +107,7 @@ public final class MessageReader {
     }
 
     public static int getInt(byte[] bytes, int offset) {
-        return Ints.fromBytes(bytes[offset], bytes[offset + 1], bytes[offset + 2], bytes[offset + 3]);
+        return (int) INTS.get(bytes, offset);
     }
 
     public static SqlException createViolation(String message) {

@@ -2,12 +2,11 @@ package io.lockstep.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +17,13 @@ public final class OutputBuffer {
     private static final int FULL_BYTES = 128 << 10;
     private static final int MAX_WRITE_BYTES = 512 << 10;
     private static final int MAX_SAVED_BYTES = 1024;
-    private static final byte[] NO_BYTES = {};
 
     private final Connection connection;
     private final BufferPool pool;
     private final SessionMemory memory;
 
     /** Output that goes to the socket in parts. The connection is not writable while this has any. */
-    private final ArrayDeque<ByteBuf> backlog = new ArrayDeque<>(0);
+    private final ArrayDeque<ByteBuffer> backlog = new ArrayDeque<>(0);
 
     private @Nullable ByteWriter buffer;
     private @Nullable ByteWriter deferred;
@@ -33,7 +31,9 @@ public final class OutputBuffer {
     private boolean isSendingBacklog;
 
     /** The start of an unfinished response, which does not need to hold a large buffer while it waits. */
-    private byte[] savedBytes = NO_BYTES;
+    private byte[] saved = {};
+
+    private int savedByteCount;
 
     OutputBuffer(Connection connection, BufferPool pool, SessionMemory memory) {
         this.connection = connection;
@@ -49,8 +49,10 @@ public final class OutputBuffer {
     private ByteWriter acquireBuffer() {
         if (buffer == null) {
             buffer = pool.acquireOutput();
-            buffer.writeBytes(savedBytes);
-            savedBytes = NO_BYTES;
+            if (savedByteCount > 0) {
+                buffer.writeBytes(saved, 0, savedByteCount);
+                savedByteCount = 0;
+            }
         }
         return buffer;
     }
@@ -68,7 +70,7 @@ public final class OutputBuffer {
         }
         requestFlush();
         flush();
-        addToBacklog(Unpooled.wrappedBuffer(messages, 0, length));
+        addToBacklog(ByteBuffer.wrap(messages, 0, length));
     }
 
     public boolean isFull() {
@@ -101,33 +103,33 @@ public final class OutputBuffer {
     }
 
     void flush() {
-        if (buffer == null) {
+        ByteWriter flushed = buffer;
+        int length = flushableBytes;
+        if (flushed == null || (length == 0 && flushed.size() > MAX_SAVED_BYTES)) {
             return;
         }
-        if (flushableBytes > MAX_WRITE_BYTES || (flushableBytes > 0 && !backlog.isEmpty())) {
-            ByteBuf messages = Unpooled.wrappedBuffer(buffer.array(), 0, flushableBytes);
-            savedBytes = Arrays.copyOfRange(buffer.array(), flushableBytes, buffer.size());
-            buffer = null;
-            flushableBytes = 0;
-            addToBacklog(messages);
-            return;
-        }
-        ByteBuf bytes = flushableBytes == 0
-                ? null
-                : connection.allocate(flushableBytes).writeBytes(buffer.array(), 0, flushableBytes);
-        int remainingBytes = buffer.size() - flushableBytes;
-        if (remainingBytes <= MAX_SAVED_BYTES) {
-            savedBytes =
-                    remainingBytes == 0 ? NO_BYTES : Arrays.copyOfRange(buffer.array(), flushableBytes, buffer.size());
-            pool.releaseOutput(buffer);
-            buffer = null;
-        } else if (flushableBytes > 0) {
-            System.arraycopy(buffer.array(), flushableBytes, buffer.array(), 0, remainingBytes);
-            buffer.setSize(remainingBytes);
-        }
+        buffer = null;
         flushableBytes = 0;
-        if (bytes != null) {
-            connection.write(bytes);
+        if (length < flushed.size()) {
+            keepUnfinishedResponse(flushed.array(), length, flushed.size() - length);
+        }
+        if (length > MAX_WRITE_BYTES || (length > 0 && !backlog.isEmpty())) {
+            addToBacklog(ByteBuffer.wrap(flushed.array(), 0, length));
+            return;
+        }
+        if (length > 0) {
+            connection.write(flushed.array(), 0, length);
+        }
+        pool.releaseOutput(flushed);
+    }
+
+    private void keepUnfinishedResponse(byte[] messages, int offset, int length) {
+        if (length > MAX_SAVED_BYTES) {
+            acquireBuffer().writeBytes(messages, offset, length);
+        } else {
+            saved = Bytes.ensureCapacity(saved, length, 0);
+            System.arraycopy(messages, offset, saved, 0, length);
+            savedByteCount = length;
         }
     }
 
@@ -139,17 +141,19 @@ public final class OutputBuffer {
     void sendBacklog() {
         isSendingBacklog = true;
         while (!backlog.isEmpty() && connection.isWritable()) {
-            ByteBuf messages = backlog.getFirst();
-            ByteBuf part = messages.readRetainedSlice(Math.min(MAX_WRITE_BYTES, messages.readableBytes()));
-            if (!messages.isReadable()) {
+            ByteBuffer messages = backlog.getFirst();
+            int offset = messages.position();
+            int length = Math.min(MAX_WRITE_BYTES, messages.remaining());
+            messages.position(offset + length);
+            if (!messages.hasRemaining()) {
                 memory.release(backlog.removeFirst().capacity());
             }
-            connection.write(part);
+            connection.write(messages.array(), messages.arrayOffset() + offset, length);
         }
         isSendingBacklog = false;
     }
 
-    private void addToBacklog(ByteBuf messages) {
+    private void addToBacklog(ByteBuffer messages) {
         memory.forceReserve(messages.capacity());
         backlog.add(messages);
         sendBacklog();

@@ -42,9 +42,12 @@ public final class PgConnection implements ConnectionHandler {
     private final InputBuffer input;
     private final OutputBuffer output;
     private final MessageReader body = new MessageReader();
-    private final FrontendDecoder decoder = new FrontendDecoder(body);
+    private final StringCache strings;
+    private final FrontendDecoder decoder;
     private final EventLoop loop;
     private final DispatchQueue queue;
+    private final DispatchQueue.Entry queueEntry = new DispatchQueue.Entry(this::dispatchTurn);
+    private final Runnable dispatchTask = this::dispatchAndFlush;
     private final WorkMeter meter = WorkMeter.getCurrent();
     private @Nullable Cancellable timeout;
     private @Nullable StartupHandshake handshake;
@@ -69,6 +72,8 @@ public final class PgConnection implements ConnectionHandler {
         this.memory = pool.createSessionMemory();
         this.input = new InputBuffer(pool, memory);
         this.output = new OutputBuffer(connection, pool, memory);
+        this.strings = pool.strings();
+        this.decoder = new FrontendDecoder(body, strings);
         this.loop = loop;
         this.queue = queue;
         this.timeout = loop.schedule(TIMEOUT_NANOS, connection::close);
@@ -99,7 +104,7 @@ public final class PgConnection implements ConnectionHandler {
             dispatchAndFlush();
         } else {
             // The results of the next pipelined requests may be in the same peer frame, and can then share one write.
-            loop.execute(this::dispatchAndFlush);
+            loop.execute(dispatchTask);
         }
     }
 
@@ -112,7 +117,7 @@ public final class PgConnection implements ConnectionHandler {
             input.peekMessages(
                     reader,
                     type -> type == 'B'
-                            ? visitor.test(message.readHeader())
+                            ? visitor.test(message.readHeader(strings))
                             : type == 'D' || type == 'E' || type == 'S');
         } catch (SqlException | WorkInterruption _) {
             // The message fails again, or moves off the loop, when it is dispatched.
@@ -123,12 +128,7 @@ public final class PgConnection implements ConnectionHandler {
 
     /** Returns whether the current message is of the extended protocol, and is not directly followed by a received Sync. */
     public boolean isInPipeline() {
-        boolean[] isSyncNext = {false};
-        input.peekMessages(new MessageReader(), type -> {
-            isSyncNext[0] = type == 'S';
-            return false;
-        });
-        return messageType != 'Q' && !isSyncNext[0];
+        return messageType != 'Q' && !input.isSyncNext();
     }
 
     /** Sends all output, and runs {@code listener} once the client can take more, which may be at once. */
@@ -294,7 +294,7 @@ public final class PgConnection implements ConnectionHandler {
             isQueued = remainingTurnMessages == 0 && input.size() > 0;
             remainingTurnMessages = 0;
             if (isQueued) {
-                queue.add(this::dispatchTurn, input.isShort());
+                queue.add(queueEntry, input.isShort());
             }
         }
     }
@@ -397,7 +397,7 @@ public final class PgConnection implements ConnectionHandler {
                 loop,
                 () -> {
                     ValueCosts.chargeEncodedRow(messageBytes);
-                    return new FrontendDecoder(message).decodeStatement(type);
+                    return FrontendDecoder.decodeStatement(type, message, null);
                 },
                 onDecoded,
                 failure -> onDecoded.accept(receiver -> receiver.onError(failure)));

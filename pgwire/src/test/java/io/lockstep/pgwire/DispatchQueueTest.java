@@ -29,11 +29,11 @@ class DispatchQueueTest {
 
     private void addRepeatingSource(StringBuilder turns, boolean isShort) {
         queue.add(
-                _ -> {
+                new DispatchQueue.Entry(_ -> {
                     turns.append(isShort ? 'S' : 'L');
                     addRepeatingSource(turns, isShort);
                     return 1;
-                },
+                }),
                 isShort);
     }
 
@@ -44,10 +44,10 @@ class DispatchQueueTest {
         loop.pause();
         for (int i = 0; i < connectionCount; i++) {
             queue.add(
-                    isOverloaded -> {
+                    new DispatchQueue.Entry(isOverloaded -> {
                         turns.add(isOverloaded);
                         return DispatchQueue.MAX_MESSAGES_PER_TURN;
-                    },
+                    }),
                     false);
         }
         simulation.runFor(Duration.ofMillis(delayMillis));

@@ -3,9 +3,6 @@ package io.lockstep.pgwire;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -41,14 +38,8 @@ final class FakeConnection implements Connection {
     }
 
     @Override
-    public ByteBuf allocate(int initialCapacity) {
-        return Unpooled.buffer(initialCapacity);
-    }
-
-    @Override
-    public void write(ByteBuf bytes) {
-        written.writeBytes(ByteBufUtil.getBytes(bytes));
-        bytes.release();
+    public void write(byte[] bytes, int offset, int length) {
+        written.writeBytes(bytes, offset, length);
         writeCount++;
     }
 

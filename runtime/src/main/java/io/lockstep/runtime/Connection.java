@@ -1,15 +1,11 @@
 package io.lockstep.runtime;
 
-import io.netty.buffer.ByteBuf;
-
 /** A client's byte stream. Its methods are called on the event loop of its lane. */
 public interface Connection {
     int lane();
 
-    ByteBuf allocate(int initialCapacity);
-
-    /** Sends and releases {@code bytes}. Each call costs a system call. */
-    void write(ByteBuf bytes);
+    /** Sends the bytes, and queues a copy of those that the socket does not take. Each call costs a system call. */
+    void write(byte[] bytes, int offset, int length);
 
     /** Returns false while the client has not drained earlier writes. */
     boolean isWritable();

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -137,14 +135,8 @@ public final class SimulatedConnection {
         }
 
         @Override
-        public ByteBuf allocate(int initialCapacity) {
-            return Unpooled.buffer(initialCapacity);
-        }
-
-        @Override
-        public void write(ByteBuf buffer) {
-            byte[] bytes = ByteBufUtil.getBytes(buffer);
-            buffer.release();
+        public void write(byte[] source, int offset, int length) {
+            byte[] bytes = Arrays.copyOfRange(source, offset, offset + length);
             if (!serverClosed) {
                 bufferedBytes += bytes.length;
                 simulation.addToTrace(bytes.length);

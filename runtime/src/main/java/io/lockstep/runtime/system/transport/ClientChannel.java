@@ -8,12 +8,15 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.os.SocketCalls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,8 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
     private final boolean exceedsLimit;
     private final Function<Connection, ConnectionHandler> acceptor;
     private @Nullable ConnectionHandler handler;
+    private boolean isEncrypted;
+    private boolean mayHaveQueuedOutput;
 
     public ClientChannel(
             Channel channel,
@@ -47,7 +52,7 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
         this.tls = tls;
         this.exceedsLimit = exceedsLimit;
         this.acceptor = acceptor;
-        channel.config().setWriteBufferWaterMark(OUTPUT_LIMITS);
+        channel.config().setWriteBufferWaterMark(OUTPUT_LIMITS).setRecvByteBufAllocator(SharedReadBuffer.INSTANCE);
     }
 
     @Override
@@ -56,13 +61,31 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
     }
 
     @Override
-    public ByteBuf allocate(int initialCapacity) {
-        return channel.alloc().ioBuffer(initialCapacity);
+    public void write(byte[] bytes, int offset, int length) {
+        int sentBytes = trySendDirectly(bytes, offset, length);
+        if (sentBytes < length) {
+            // Netty waits until the socket has room, or closes the channel if the socket has failed.
+            int remainingBytes = length - sentBytes;
+            Sockets.send(
+                    channel,
+                    channel.alloc().ioBuffer(remainingBytes).writeBytes(bytes, offset + sentBytes, remainingBytes));
+            mayHaveQueuedOutput = true;
+        }
     }
 
-    @Override
-    public void write(ByteBuf bytes) {
-        Sockets.send(channel, bytes);
+    private int trySendDirectly(byte[] bytes, int offset, int length) {
+        // Only this thread closes the channel, so the descriptor of an open one cannot be reused during the call.
+        return !isEncrypted && channel instanceof UnixChannel socket && socket.isOpen() && !hasQueuedOutput()
+                ? SocketCalls.trySend(socket.fd().intValue(), bytes, offset, length)
+                : 0;
+    }
+
+    private boolean hasQueuedOutput() {
+        if (mayHaveQueuedOutput) {
+            ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
+            mayHaveQueuedOutput = queue == null || !queue.isEmpty();
+        }
+        return mayHaveQueuedOutput;
     }
 
     @Override
@@ -97,7 +120,11 @@ public final class ClientChannel extends ChannelInboundHandlerAdapter implements
 
     @Override
     public void startTls() {
-        channel.pipeline().addFirst(requireNonNull(tls).context().newHandler(channel.alloc()));
+        isEncrypted = true;
+        channel.pipeline()
+                .addFirst(
+                        new SharedReadBuffer.CopyingHandler(),
+                        requireNonNull(tls).context().newHandler(channel.alloc()));
     }
 
     @Override
