@@ -9,6 +9,7 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.GroupPlacement;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.RequestBatchReader;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
@@ -113,14 +114,7 @@ public final class ShardHost implements AutoCloseable {
             return;
         }
         switch (message) {
-            case Request request ->
-                findReplica(request.shardId())
-                        .ifPresentOrElse(
-                                replica -> replica.onRequest(sender, request),
-                                () -> context.endpoint()
-                                        .send(
-                                                sender,
-                                                new LeaderStatus(request.shardId(), ReplicatedGroup.NO_LEADER, 0)));
+            case ShardMessage.RequestBatch batch -> dispatchRequests(sender, new RequestBatchReader(batch));
             case ShardMessage.CancelRequest request ->
                 findReplica(request.shardId()).ifPresent(replica -> replica.onCancelRequest(request));
             case LeaderQuery(int shardId) ->
@@ -137,6 +131,18 @@ public final class ShardHost implements AutoCloseable {
                         .ifPresent(replica -> replica.stream().onDemand(sender, demand)));
             case ShardMessage.Keepalive _ -> {}
             default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
+        }
+    }
+
+    private void dispatchRequests(Address sender, RequestBatchReader requests) {
+        while (requests.hasNext()) {
+            Request request = requests.readRequest();
+            ShardReplica replica = replicas.get(request.shardId());
+            if (replica != null) {
+                replica.onRequest(sender, request);
+            } else {
+                context.endpoint().send(sender, new LeaderStatus(request.shardId(), ReplicatedGroup.NO_LEADER, 0));
+            }
         }
     }
 

@@ -35,6 +35,7 @@ import io.lockstep.shard.stream.ChangeStream;
 import io.lockstep.shard.stream.StreamOutbox;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardReplica implements StateMachine {
     /** The log is kept for this many ticks, so that a recent cut can be scanned without having been pinned. */
     private static final int RETAINED_TICK_COUNT = 60;
+
+    private static final int MAX_LEADER_SUBSCRIBERS = 256;
 
     /** What the replicas of a lane share. */
     record Context(
@@ -62,6 +65,10 @@ final class ShardReplica implements StateMachine {
     private final ScanService scans;
     private final ArrayDeque<Long> appliedIndexByTick = new ArrayDeque<>();
     private AppliedState state;
+
+    /** The latest clients that found this replica not leading. They learn of its leadership without polling. */
+    private final LinkedHashSet<Address> leaderSubscribers = new LinkedHashSet<>();
+
     private @Nullable ShardLeader leader;
     private final ResponseCache responses = new ResponseCache();
     private boolean publishScheduled;
@@ -106,6 +113,12 @@ final class ShardReplica implements StateMachine {
     }
 
     void sendLeaderStatus(Address client) {
+        if (leader == null) {
+            leaderSubscribers.addLast(client);
+            if (leaderSubscribers.size() > MAX_LEADER_SUBSCRIBERS) {
+                leaderSubscribers.removeFirst();
+            }
+        }
         boolean notReady = leader == null && group.leaderId() == context.nodeId();
         context.endpoint()
                 .send(
@@ -153,6 +166,8 @@ final class ShardReplica implements StateMachine {
     public void onLeadershipGained(long term) {
         leader = new ShardLeader(context.leaderServices(), group, state, term, responses);
         leader.advanceCatalog(context.cluster().metadata().catalog().version());
+        leaderSubscribers.forEach(this::sendLeaderStatus);
+        leaderSubscribers.clear();
         schedulePublish();
     }
 

@@ -181,10 +181,7 @@ final class ShardCluster {
 
     void submitBatch(ShardPlan plan, ParameterBatch batch, Consumer<ShardResult> callback) {
         client.begin(batch.listShardKeys(), () -> true)
-                .commit(
-                        List.of(new ShardStatement(plan, new Object[0], batch.toPackedRows(), false)),
-                        OPTIONS,
-                        callback);
+                .commit(List.of(new ShardStatement(plan, new byte[0], batch.toPackedRows(), false)), OPTIONS, callback);
     }
 
     ShardResult commit(long shardKey, String... statements) {

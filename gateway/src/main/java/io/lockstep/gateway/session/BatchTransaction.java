@@ -9,6 +9,7 @@ import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
+import io.lockstep.storage.RowCodec;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
             ParameterBatch batch,
             Consumer<ShardResult> callback) {
         new BatchTransaction(session, batch.listShardKeys())
-                .commit(new ShardStatement(plan, parameters, batch.toPackedRows(), false), callback);
+                .commit(new ShardStatement(plan, RowCodec.encode(parameters), batch.toPackedRows(), false), callback);
     }
 
     @Override

@@ -104,7 +104,6 @@ public final class ShardCall {
     }
 
     long estimateBytes() {
-        return ShardStatement.estimateBytes(statement.parameters())
-                + (statement.rows() == null ? 0 : statement.rows().length);
+        return (long) statement.parameters().length + (statement.rows() == null ? 0 : statement.rows().length);
     }
 }

@@ -26,6 +26,7 @@ import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +198,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
     }
 
     ShardCall createRowsCall(Object[] parameters, byte[] packedRows, boolean isPartial) {
-        return ShardCall.ofWrite(new ShardStatement(shardPlan, parameters, packedRows, isPartial), this);
+        return ShardCall.ofWrite(
+                new ShardStatement(shardPlan, RowCodec.encode(parameters), packedRows, isPartial), this);
     }
 
     /** Returns whether a shard may refuse the statement because it changes an {@link ImmutableKey}. */

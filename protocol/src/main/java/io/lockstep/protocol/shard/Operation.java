@@ -1,6 +1,8 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.runtime.codec.CodecException;
 import io.lockstep.sql.catalog.Table;
+import io.lockstep.storage.RowCodec;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +50,45 @@ public sealed interface Operation {
     /** Sent by other shards. Returns one row per key: an index at or after the row's insertion, or null if there is no such row. */
     record FindRows(long catalogVersion, List<byte[]> storageKeys) implements Operation {}
 
-    /** A {@link ShardStatement} with its plan named by id. */
-    record Call(UUID planId, @Nullable Object[] parameters, byte @Nullable [] rows, boolean isPartial) {}
+    /** A {@link ShardStatement} with its plan named by id, and its packed parameters as a range of an immutable array. */
+    record Call(
+            UUID planId,
+            byte[] parameters,
+            int parametersOffset,
+            int parametersLength,
+            byte @Nullable [] rows,
+            boolean isPartial) {
+        public @Nullable Object[] decodeParameters() {
+            return RowCodec.decode(parameters, parametersOffset, parametersLength);
+        }
+    }
 
     enum Mode {
         /** Reads without a lock. */
-        READ,
+        READ(0),
         /** Locks the shard keys and leaves the transaction open. */
-        CONTINUE,
+        CONTINUE(1),
         /** Locks the shard keys and commits if every statement succeeds. */
-        COMMIT
+        COMMIT(2);
+
+        private final int code;
+
+        Mode(int code) {
+            this.code = code;
+        }
+
+        static Mode fromCode(int code) {
+            return switch (code) {
+                case 0 -> READ;
+                case 1 -> CONTINUE;
+                case 2 -> COMMIT;
+                default -> throw new CodecException("unknown request mode " + code);
+            };
+        }
+
+        /** Returns the number that stands for this mode in a request batch. */
+        int code() {
+            return code;
+        }
     }
 }

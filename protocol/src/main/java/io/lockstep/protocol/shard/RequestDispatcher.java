@@ -5,25 +5,24 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.shard.ResponseBatchReader.Response;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
-import io.lockstep.protocol.shard.ShardMessage.Request;
-import io.lockstep.protocol.shard.ShardMessage.Response;
 import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
 import io.lockstep.runtime.Address;
-import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.memory.LruCache;
+import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.UUID;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * cannot commit after the client has been told that the request failed.
  */
 final class RequestDispatcher {
-    private static final int MAX_SENT_PLAN_COUNT = 16_384;
     private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
     private static final long PROBE_AFTER_NANOS = MILLISECONDS.toNanos(200);
     private static final long LEADER_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -45,28 +43,30 @@ final class RequestDispatcher {
     private static final long UNAVAILABLE_AFTER_NANOS = SECONDS.toNanos(10);
     private static final long STALLED_AFTER_NANOS = SECONDS.toNanos(60);
 
-    private record SentPlan(Address leader, UUID planId) {}
-
     private final ClusterView cluster;
     private final IntToLongFunction voterTerms;
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
-    private final LruCache<SentPlan, Boolean> sentPlans = new LruCache<>(MAX_SENT_PLAN_COUNT);
-
+    private final Map<Address, RequestBatchWriter> writers = new HashMap<>();
+    private final CoalescingTask tickTask;
     private long clientId;
-    private boolean tickScheduled;
 
     RequestDispatcher(NodeRuntime runtime, int lane, ClusterView cluster, IntToLongFunction voterTerms) {
         this.cluster = cluster;
         this.voterTerms = voterTerms;
         this.loop = runtime.loop(lane);
         this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
+        this.tickTask = CoalescingTask.withDelay(
+                loop, TICK_NANOS, () -> List.copyOf(routes.values()).forEach(Route::checkTimeouts));
     }
 
-    /** Sends a request. Cancelling it stops costly expressions, and {@code callback} still gets the outcome. */
-    Cancellable submit(
-            int shardId, Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
+    void submit(int shardId, Operation operation, Consumer<ShardResult> callback) {
+        submit(shardId, new PendingRequest.Control(operation, callback));
+    }
+
+    /** Sends {@code request}, which must not change until it completes. */
+    void submit(int shardId, PendingRequest request) {
         if (clientId == 0) {
             clientId = loop.random().nextLong();
         }
@@ -75,9 +75,8 @@ final class RequestDispatcher {
             route = new Route(shardId);
             routes.put(shardId, route);
         }
-        PendingRequest request = route.add(operation, statements, callback);
-        scheduleTick();
-        return request;
+        route.add(request);
+        tickTask.schedule();
     }
 
     /** Returns the id that the requests carry. The first request assigns it. */
@@ -87,68 +86,37 @@ final class RequestDispatcher {
 
     private void onMessage(Address sender, Message message) {
         switch (message) {
-            case Response response -> routes.get(response.result().shardId()).onResponse(response);
+            case ShardMessage.ResponseBatch batch -> onResponses(new ResponseBatchReader(batch));
             case LeaderStatus status -> routes.get(status.shardId()).onLeaderStatus(sender, status);
             case UnknownPlan(int shardId, long sequence) -> routes.get(shardId).onUnknownPlan(sequence);
             default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
         }
     }
 
-    private void scheduleTick() {
-        if (!tickScheduled) {
-            tickScheduled = true;
-            loop.schedule(TICK_NANOS, () -> {
-                tickScheduled = false;
-                List.copyOf(routes.values()).forEach(Route::checkTimeouts);
-            });
+    private void onResponses(ResponseBatchReader responses) {
+        while (responses.hasNext()) {
+            Response response = responses.readResponse();
+            routes.get(response.result().shardId()).onResponse(response.term(), response.sequence(), response.result());
         }
     }
 
     /** Returns how long to wait for a leader that is reachable but cannot commit, as when disks stall. */
-    private static long computeTimeoutNanos(Operation operation) {
-        if (operation instanceof Operation.Execute execute) {
-            return STALLED_AFTER_NANOS + MILLISECONDS.toNanos(execute.options().waitTimeoutMillis());
+    private static long computeTimeoutNanos(PendingRequest request) {
+        if (request instanceof PendingRequest.Execute execute) {
+            return STALLED_AFTER_NANOS
+                    + MILLISECONDS.toNanos(execute.getOptions().waitTimeoutMillis());
         }
         return STALLED_AFTER_NANOS;
-    }
-
-    private static final class PendingRequest implements Cancellable {
-        final long sequence;
-        final long knownIndex;
-        final long createdNanos;
-        final Operation operation;
-        final List<ShardStatement> statements;
-        final Consumer<ShardResult> callback;
-        int sendCount;
-        long retransmitNanos;
-        boolean isCancelled;
-
-        PendingRequest(
-                long sequence,
-                long knownIndex,
-                long createdNanos,
-                Operation operation,
-                List<ShardStatement> statements,
-                Consumer<ShardResult> callback) {
-            this.sequence = sequence;
-            this.knownIndex = knownIndex;
-            this.createdNanos = createdNanos;
-            this.operation = operation;
-            this.statements = List.copyOf(statements);
-            this.callback = callback;
-        }
-
-        @Override
-        public void cancel() {
-            isCancelled = true;
-        }
     }
 
     /** The leader of one shard and the requests that await its answer. */
     private final class Route {
         private final int shardId;
         private final Long2ObjectLinkedOpenHashMap<PendingRequest> pending = new Long2ObjectLinkedOpenHashMap<>();
-        private @Nullable Address leaderAddress;
+        private @Nullable RequestBatchWriter leader;
+
+        /** Whether the last leader has reported that it dropped the pending requests. It may lead again in the same term. */
+        private boolean areRequestsDropped;
 
         private long term;
         private long lastSequence;
@@ -160,22 +128,25 @@ final class RequestDispatcher {
             this.shardId = shardId;
         }
 
-        PendingRequest add(Operation operation, List<ShardStatement> statements, Consumer<ShardResult> callback) {
+        void add(PendingRequest request) {
             long now = loop.nowNanos();
-            knownIndex = Math.max(knownIndex, cluster.latestCut().indexes()[shardId]);
-            PendingRequest request =
-                    new PendingRequest(++lastSequence, knownIndex, now, operation, statements, callback);
+            knownIndex = Math.max(knownIndex, cluster.latestCut().index(shardId));
+            request.sequence = ++lastSequence;
+            request.knownIndex = knownIndex;
+            request.createdNanos = now;
+            request.sendCount = 0;
+            request.isPending = true;
+            request.isCancelled = false;
             pending.put(request.sequence, request);
             if (now - lastContactNanos > LEADER_TIMEOUT_NANOS && pending.size() == 1) {
                 // Sending to a node that died meanwhile would turn a certain failure into an unknown outcome.
-                leaderAddress = null;
+                leader = null;
             }
-            if (leaderAddress == null) {
+            if (leader == null) {
                 queryLeader(now);
             } else {
                 send(request, now);
             }
-            return request;
         }
 
         private void queryLeader(long now) {
@@ -190,52 +161,22 @@ final class RequestDispatcher {
         private void send(PendingRequest request, long now) {
             request.sendCount++;
             request.retransmitNanos = now + Math.min(RETRANSMIT_NANOS * request.sendCount, MAX_RETRANSMIT_NANOS);
-            Request message = new Request(
-                    shardId,
-                    term,
-                    clientId,
-                    request.sequence,
-                    pending.firstLongKey(),
-                    request.knownIndex,
-                    voterTerms.applyAsLong(shardId),
-                    attachPlans(request));
-            endpoint.send(requireNonNull(leaderAddress), message);
+            requireNonNull(leader)
+                    .writeRequest(request, shardId, term, pending.firstLongKey(), voterTerms.applyAsLong(shardId));
         }
 
-        private Operation attachPlans(PendingRequest request) {
-
-            boolean needsPlans = request.sendCount > 1;
-            for (ShardStatement statement : request.statements) {
-                SentPlan plan = new SentPlan(
-                        requireNonNull(leaderAddress), statement.plan().id());
-                if (sentPlans.get(plan) == null) {
-                    sentPlans.put(plan, true);
-                    needsPlans = true;
-                }
-            }
-            if (needsPlans && request.operation instanceof Operation.Execute execute) {
-                return execute.withPlans(request.statements.stream()
-                        .map(ShardStatement::plan)
-                        .distinct()
-                        .map(ShardPlan::encoded)
-                        .toList());
-            }
-            return request.operation;
-        }
-
-        void onResponse(Response response) {
-            PendingRequest request = response.term() == term ? pending.remove(response.sequence()) : null;
+        void onResponse(long responseTerm, long sequence, ShardResult result) {
+            PendingRequest request = responseTerm == term ? pending.remove(sequence) : null;
             if (request != null) {
                 lastContactNanos = loop.nowNanos();
-
-                knownIndex = Math.max(knownIndex, response.result().index());
-                request.callback.accept(response.result());
+                knownIndex = Math.max(knownIndex, result.index());
+                request.complete(result);
             }
         }
 
         void onUnknownPlan(long sequence) {
             PendingRequest request = pending.get(sequence);
-            if (request != null && leaderAddress != null) {
+            if (request != null && leader != null) {
                 send(request, loop.nowNanos());
             }
         }
@@ -243,17 +184,20 @@ final class RequestDispatcher {
         void onLeaderStatus(Address sender, LeaderStatus status) {
             long now = loop.nowNanos();
             if (status.leaderId() != sender.nodeId()) {
-                if (sender.equals(leaderAddress)) {
-                    leaderAddress = null;
+                if (leader != null && sender.equals(leader.destination)) {
+                    leader = null;
+                    areRequestsDropped = true;
                     queryLeader(now);
                 }
             } else if (status.term() >= term) {
-                boolean newTerm = status.term() > term;
-                leaderAddress = sender;
+                boolean resendsAll = status.term() > term || areRequestsDropped;
+                areRequestsDropped = false;
+                leader =
+                        writers.computeIfAbsent(sender, address -> new RequestBatchWriter(endpoint, address, clientId));
                 term = status.term();
                 lastContactNanos = now;
                 for (PendingRequest request : pending.values()) {
-                    if (newTerm || request.sendCount == 0) {
+                    if (resendsAll || request.sendCount == 0) {
                         send(request, now);
                     }
                 }
@@ -264,18 +208,18 @@ final class RequestDispatcher {
             if (pending.isEmpty()) {
                 return;
             }
-            scheduleTick();
+            tickTask.schedule();
             long now = loop.nowNanos();
             long oldestAgeNanos = now - pending.get(pending.firstLongKey()).createdNanos;
             long silenceNanos = Math.min(oldestAgeNanos, now - lastContactNanos);
             if (silenceNanos > LEADER_TIMEOUT_NANOS) {
-                leaderAddress = null;
+                leader = null;
             }
-            if (leaderAddress == null || silenceNanos > PROBE_AFTER_NANOS) {
+            if (leader == null || silenceNanos > PROBE_AFTER_NANOS) {
                 queryLeader(now);
             }
-            if (leaderAddress != null && oldestAgeNanos >= TICK_NANOS) {
-                sendCancellations(leaderAddress);
+            if (leader != null && oldestAgeNanos >= TICK_NANOS) {
+                sendCancellations(leader.destination);
             }
             if (oldestAgeNanos >= RETRANSMIT_NANOS) {
                 List.copyOf(pending.values()).forEach(request -> retransmitOrFail(request, now));
@@ -283,28 +227,28 @@ final class RequestDispatcher {
         }
 
         /** They are repeated, because one may be lost, or arrive before the evaluation starts. */
-        private void sendCancellations(Address leader) {
+        private void sendCancellations(Address leaderAddress) {
             for (PendingRequest request : pending.values()) {
                 if (request.isCancelled) {
-                    endpoint.send(leader, new ShardMessage.CancelRequest(shardId, clientId, request.sequence));
+                    endpoint.send(leaderAddress, new ShardMessage.CancelRequest(shardId, clientId, request.sequence));
                 }
             }
         }
 
         private void retransmitOrFail(PendingRequest request, long now) {
             if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS
-                    || now - request.createdNanos > computeTimeoutNanos(request.operation)) {
+                    || now - request.createdNanos > computeTimeoutNanos(request)) {
                 pending.remove(request.sequence);
-                request.callback.accept(ShardResult.ofError(shardId, createUnavailableError(request)));
-            } else if (leaderAddress != null && now - request.retransmitNanos >= 0) {
+                request.complete(ShardResult.ofError(shardId, createUnavailableError(request)));
+            } else if (leader != null && now - request.retransmitNanos >= 0) {
                 send(request, now);
             }
         }
 
         private SqlError createUnavailableError(PendingRequest request) {
             if (request.sendCount > 0
-                    && request.operation instanceof Operation.Execute execute
-                    && execute.mode() == Operation.Mode.COMMIT) {
+                    && request instanceof PendingRequest.Execute execute
+                    && execute.mode == Operation.Mode.COMMIT) {
                 return new SqlError(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
                         "shard " + shardId + " did not answer; the transaction may or may not have committed");

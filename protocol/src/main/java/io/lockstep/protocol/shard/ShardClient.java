@@ -1,12 +1,10 @@
 package io.lockstep.protocol.shard;
 
 import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.protocol.shard.Operation.Mode;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.storage.KeyCodec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -46,12 +44,17 @@ public final class ShardClient {
             List<ShardStatement> statements,
             StatementOptions options,
             Consumer<ShardResult> callback) {
-        return submit(Mode.READ, 0, -1, List.of(shardKey), statements, options, callback);
+        PendingRequest.Execute request = new PendingRequest.Execute(callback);
+        request.shardKeys = List.of(shardKey);
+        request.statements.addAll(statements);
+        request.setOptions(options);
+        dispatcher.submit(shardOf(shardKey), request);
+        return request;
     }
 
     /** Returns a transaction under {@code shardKeys}, which are distinct, ascending and on one shard. */
     public ShardTransaction begin(List<byte[]> shardKeys, ShardTransaction.LockWaitListener waitListener) {
-        return new ShardTransaction(this, ++lastTransactionId, shardKeys, waitListener);
+        return new ShardTransaction(this, shardKeys, waitListener);
     }
 
     /** Gets an index that covers every write that the shard acknowledged before this call. */
@@ -61,7 +64,7 @@ public final class ShardClient {
 
     /** Sends an operation that names no plan. */
     public void submit(int shardId, Operation operation, Consumer<ShardResult> callback) {
-        dispatcher.submit(shardId, operation, List.of(), callback);
+        dispatcher.submit(shardId, operation, callback);
     }
 
     EventLoop loop() {
@@ -76,21 +79,11 @@ public final class ShardClient {
         return dispatcher.clientId();
     }
 
-    Cancellable submit(
-            Mode mode,
-            long transactionId,
-            int keptStatementCount,
-            List<byte[]> shardKeys,
-            List<ShardStatement> statements,
-            StatementOptions options,
-            Consumer<ShardResult> callback) {
-        List<Operation.Call> calls = new ArrayList<>(statements.size());
-        for (ShardStatement statement : statements) {
-            calls.add(new Operation.Call(
-                    statement.plan().id(), statement.parameters(), statement.rows(), statement.isPartial()));
-        }
-        Operation operation =
-                new Operation.Execute(mode, transactionId, keptStatementCount, shardKeys, calls, List.of(), options);
-        return dispatcher.submit(shardOf(shardKeys.getFirst()), operation, statements, callback);
+    long allocateTransactionId() {
+        return ++lastTransactionId;
+    }
+
+    void submit(int shardId, PendingRequest request) {
+        dispatcher.submit(shardId, request);
     }
 }

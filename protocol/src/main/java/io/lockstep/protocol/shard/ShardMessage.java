@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages between a shard replica and its clients. */
 public sealed interface ShardMessage extends Message {
-    /** Asks a replica who leads. Requests are sent only to a node that has answered this as the leader. */
+    /** Asks a replica who leads. Requests are sent only to a node that has answered this as the leader. A replica that becomes the leader later answers again. */
     record LeaderQuery(int shardId) implements ShardMessage {}
 
     /** Answers a {@link LeaderQuery}, or a {@link Request} for a term that the sender does not lead. */
@@ -32,10 +32,20 @@ public sealed interface ShardMessage extends Message {
             long lowestPendingSequence,
             long knownIndex,
             long voterTerm,
-            Operation operation)
-            implements ShardMessage {}
+            Operation operation) {}
 
-    record Response(long term, long sequence, ShardResult result) implements ShardMessage {}
+    /** The {@link Request}s of one client for one lane, in the format of {@link RequestBatchWriter}. */
+    record RequestBatch(
+            long clientId,
+            byte[] requests,
+            @Nullable List<byte[]> attachments,
+            @Nullable List<Operation> operations) implements ShardMessage {}
+
+    /** The responses of one lane for one client, in the format of {@link ResponseSender}. */
+    record ResponseBatch(
+            byte[] responses,
+            @Nullable List<byte[]> attachments,
+            @Nullable List<ShardResult> failures) implements ShardMessage {}
 
     /** Has no effect but to open the connection between two shard lanes. */
     record Keepalive() implements ShardMessage {}

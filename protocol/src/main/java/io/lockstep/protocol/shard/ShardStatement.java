@@ -1,21 +1,23 @@
 package io.lockstep.protocol.shard;
 
+import io.lockstep.storage.RowCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a plan.
  *
+ * @param parameters one {@link RowCodec} row
  * @param rows if present, {@link io.lockstep.storage.PackedRows}: the write runs once per row, as one statement, with
  *     {@code parameters} followed by that row as its parameters
  * @param isPartial whether the transaction's next execution continues the same SQL statement, whose referential actions
  *     and checks wait for its last part
  */
-public record ShardStatement(ShardPlan plan, @Nullable Object[] parameters, byte @Nullable [] rows, boolean isPartial) {
+public record ShardStatement(ShardPlan plan, byte[] parameters, byte @Nullable [] rows, boolean isPartial) {
     private static final int FIXED_VALUE_BYTES = 16;
 
     public ShardStatement(ShardPlan plan, @Nullable Object[] parameters) {
-        this(plan, parameters, null, false);
+        this(plan, RowCodec.encode(parameters), null, false);
     }
 
     public ShardStatement withPlan(ShardPlan newPlan) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation.Mode;
-import io.lockstep.runtime.Cancellable;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,25 +25,34 @@ public final class ShardTransaction {
     }
 
     private final ShardClient client;
-    private final long transactionId;
-    private final int shardId;
-    private final List<byte[]> shardKeys;
+    private final PendingRequest.Execute request = new PendingRequest.Execute(this::onResult);
     private final LockWaitListener waitListener;
     private List<LockId> blockers = List.of();
     private long blockersReceivedNanos;
     private int statementCount;
-    private Cancellable request = Cancellable.NONE;
+    private int shardId;
+    private Consumer<ShardResult> callback = _ -> {};
     private boolean sent;
     private boolean lockAcquired;
     private boolean leased;
     private boolean finished;
 
-    ShardTransaction(ShardClient client, long transactionId, List<byte[]> shardKeys, LockWaitListener waitListener) {
+    ShardTransaction(ShardClient client, List<byte[]> shardKeys, LockWaitListener waitListener) {
         this.client = client;
-        this.transactionId = transactionId;
-        this.shardId = client.shardOf(shardKeys.getFirst());
-        this.shardKeys = shardKeys;
         this.waitListener = waitListener;
+        restart(shardKeys);
+    }
+
+    /** Reuses this object for a new transaction, as {@link ShardClient#begin} would return it. The previous one must have ended. */
+    public void restart(List<byte[]> shardKeys) {
+        checkState(!request.isPending && !leased, "transaction %s is still open", request.transactionId);
+        request.transactionId = client.allocateTransactionId();
+        request.shardKeys = shardKeys;
+        shardId = client.shardOf(shardKeys.getFirst());
+        statementCount = 0;
+        sent = false;
+        lockAcquired = false;
+        finished = false;
     }
 
     public int shardId() {
@@ -64,7 +72,8 @@ public final class ShardTransaction {
     /** See {@link Operation.AdoptSchema}. */
     public void adoptSchema(
             long catalogVersion, List<Operation.TableReplacement> replacements, Consumer<ShardResult> callback) {
-        client.submit(shardId, new Operation.AdoptSchema(transactionId, catalogVersion, replacements), callback);
+        client.submit(
+                shardId, new Operation.AdoptSchema(request.transactionId, catalogVersion, replacements), callback);
     }
 
     /** Returns the number of statements in effect, which serves as a savepoint. */
@@ -84,7 +93,7 @@ public final class ShardTransaction {
 
     /** Returns the name under which this transaction appears among the blockers of others. */
     public LockId getLockId() {
-        return new LockId.Rows(client.getClientId(), transactionId);
+        return new LockId.Rows(client.getClientId(), request.transactionId);
     }
 
     /** Returns the transactions that the running request waits for. If the leader is silent, they may have lost their locks. */
@@ -111,44 +120,57 @@ public final class ShardTransaction {
     }
 
     private void sendRollback() {
-        client.submit(shardId, new Operation.Rollback(transactionId), _ -> {});
+        client.submit(shardId, new Operation.Rollback(request.transactionId), _ -> {});
     }
 
     private void submit(
-            Mode mode, List<ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
-        checkState(!finished, "transaction %s has finished", transactionId);
+            Mode mode,
+            List<ShardStatement> statements,
+            StatementOptions options,
+            Consumer<ShardResult> resultCallback) {
+        checkState(!finished, "transaction %s has finished", request.transactionId);
+        checkState(!request.isPending, "transaction %s has a request in flight", request.transactionId);
         sent = true;
-        request = client.submit(
-                mode, transactionId, lockAcquired ? statementCount : -1, shardKeys, statements, options, result -> {
-                    if (result.blockers() != null && !finished && waitListener.onLockWait()) {
-                        blockers = result.blockers();
-                        blockersReceivedNanos = client.loop().nowNanos();
-                        submit(
-                                mode,
-                                statements,
-                                options.subtractLockWait(NANOSECONDS.toMillis(LOCK_POLL_INTERVAL_NANOS)),
-                                callback);
-                    } else {
-                        recordResult(mode, result);
-                        callback.accept(result);
-                    }
-                });
+        callback = resultCallback;
+        request.mode = mode;
+        request.setOptions(options);
+        for (int index = 0; index < statements.size(); index++) {
+            request.statements.add(statements.get(index));
+        }
+        sendRequest();
     }
 
-    private void recordResult(Mode mode, ShardResult result) {
-        request = Cancellable.NONE;
+    private void sendRequest() {
+        request.keptStatementCount = lockAcquired ? statementCount : -1;
+        client.submit(shardId, request);
+    }
+
+    private void onResult(ShardResult result) {
+        if (result.blockers() != null && !finished && waitListener.onLockWait()) {
+            blockers = result.blockers();
+            blockersReceivedNanos = client.loop().nowNanos();
+            request.setOptions(request.getOptions().subtractLockWait(NANOSECONDS.toMillis(LOCK_POLL_INTERVAL_NANOS)));
+            sendRequest();
+        } else {
+            request.statements.clear();
+            recordResult(result);
+            callback.accept(result);
+        }
+    }
+
+    private void recordResult(ShardResult result) {
         blockers = List.of();
         statementCount += result.statements().size();
         // An error with a log index, such as a duplicate key, was derived from the locked rows.
         lockAcquired |= result.error() == null || (result.index() > 0 && !result.isStalePlan());
-        if (mode == Mode.COMMIT && result.error() == null) {
+        if (request.mode == Mode.COMMIT && result.error() == null) {
             finish();
         } else if (finished) {
             // The first rollback may have reached the leader before this request started the transaction.
             sendRollback();
         } else if (!leased) {
             leased = true;
-            client.leases().add(shardId, transactionId);
+            client.leases().add(shardId, request.transactionId);
         }
     }
 
@@ -156,7 +178,7 @@ public final class ShardTransaction {
         finished = true;
         if (leased) {
             leased = false;
-            client.leases().remove(shardId, transactionId);
+            client.leases().remove(shardId, request.transactionId);
         }
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone a {@link java.time.ZoneId}, or null for UTC
  * @param waitTimeoutMillis the limit for checking references on other shards and for a cut to cover them
  * @param lockTimeoutMillis the limit for acquiring the locks, or 0 for none
- * @param sharedLocks locks that do not block the request, because its own session holds them without having written
+ * @param sharedLocks row locks that do not block the request, because its own session holds them without having written
  */
 public record StatementOptions(
         long transactionTimestamp,

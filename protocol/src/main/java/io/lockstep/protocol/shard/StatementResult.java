@@ -8,6 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The number of rows that a statement returned or affected, and its result or RETURNING rows in packed form. */
 public record StatementResult(long rowCount, byte[] packedRows) {
+    private static final byte[] NO_ROWS = {};
+    private static final StatementResult NO_ROW_AFFECTED = new StatementResult(0, NO_ROWS);
+    private static final StatementResult ONE_ROW_AFFECTED = new StatementResult(1, NO_ROWS);
+
+    /** Returns the result of a statement that returns no rows. */
+    public static StatementResult ofRowCount(long rowCount) {
+        return rowCount == 1
+                ? ONE_ROW_AFFECTED
+                : rowCount == 0 ? NO_ROW_AFFECTED : new StatementResult(rowCount, NO_ROWS);
+    }
+
     public static StatementResult ofRows(List<@Nullable Object[]> rows) {
         ByteWriter output = new ByteWriter();
         rows.forEach(row -> PackedRows.append(output, row));

@@ -39,7 +39,7 @@ final class QueryRunner implements CompiledPlan.Runner {
 
     @Override
     public void run(Operation.Call call, StatementContext context) {
-        context.setParameters(call.parameters());
+        context.setParameters(call.decodeParameters());
         context.setShardKey(context.execution().shardKeys().getFirst());
         long maxRowCount = RowCountClause.LIMIT.evaluate(limit, context);
         long[] rowNumber = {-RowCountClause.OFFSET.evaluate(offset, context)};

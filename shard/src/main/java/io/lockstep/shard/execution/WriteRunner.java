@@ -69,11 +69,12 @@ final class WriteRunner implements CompiledPlan.Runner {
     @Override
     public void run(Operation.Call call, StatementContext context) {
         RowWriter writer = new RowWriter(context);
+        Object[] parameters = call.decodeParameters();
         if (call.rows() == null) {
-            runStep(call.parameters(), context, writer);
+            runStep(parameters, context, writer);
         } else {
             for (Object[] row : PackedRows.decode(call.rows())) {
-                runStep(call.parameters().length == 0 ? row : concatenate(call.parameters(), row), context, writer);
+                runStep(parameters.length == 0 ? row : concatenate(parameters, row), context, writer);
             }
         }
         if (call.isPartial()) {

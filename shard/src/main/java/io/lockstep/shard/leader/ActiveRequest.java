@@ -3,7 +3,6 @@ package io.lockstep.shard.leader;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.Address;
 import io.lockstep.sql.SqlError;
@@ -39,7 +38,7 @@ final class ActiveRequest {
         long byteCount = 0;
         for (Operation.Call call : execute.calls()) {
             byteCount += call.rows() == null ? 0 : call.rows().length;
-            byteCount += ShardStatement.estimateBytes(call.parameters());
+            byteCount += call.parametersLength();
         }
         return byteCount;
     }

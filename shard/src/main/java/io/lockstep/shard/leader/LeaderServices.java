@@ -1,6 +1,7 @@
 package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.shard.ResponseSender;
 import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
@@ -20,6 +21,7 @@ public final class LeaderServices {
     final EventLoop loop;
     final RandomGenerator secretRandom;
     final Endpoint endpoint;
+    final ResponseSender responses;
     final ClusterView cluster;
     final ShardStore store;
 
@@ -50,6 +52,7 @@ public final class LeaderServices {
         this.loop = endpoint.loop();
         this.secretRandom = runtime.secretRandom();
         this.endpoint = endpoint;
+        this.responses = new ResponseSender(endpoint);
         this.cluster = cluster;
         this.store = store;
         this.writeSets = pools.writeSets();

@@ -56,7 +56,7 @@ public final class ShardLeader {
         if (!client.start(message)) {
             ShardResult result = client.findResult(message.sequence());
             if (result != null) {
-                services.endpoint.send(sender, new ShardMessage.Response(term, message.sequence(), result));
+                services.responses.send(sender, term, message.sequence(), result);
             }
             return;
         }
@@ -227,7 +227,7 @@ public final class ShardLeader {
         }
         log.costlyRequests().cancel(request);
         request.rememberResult(result);
-        services.endpoint.send(request.sender, new ShardMessage.Response(term, request.message.sequence(), result));
+        services.responses.send(request.sender, term, request.message.sequence(), result);
         log.onAnswered(request);
     }
 

@@ -6,6 +6,7 @@ import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.protocol.cluster.ControllerMessage;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.shard.Operation;
+import io.lockstep.protocol.shard.RequestBatchReader;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.KeyCodec;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -345,12 +347,7 @@ class LockSimulationTest {
     @Test
     void requestThatArrivesAfterItsRollbackKeepsNoLock() {
         execute(first, "SET statement_timeout = 100", "BEGIN");
-        simulation
-                .network()
-                .setInterceptor((_, _, message) -> message instanceof ShardMessage.Request request
-                                && request.operation() instanceof Operation.Execute
-                        ? null
-                        : message);
+        dropRequests(_ -> true);
         CompletableFuture<Response> cancelled = sendRequest(first, createIncrement("customers", 1));
         simulation.runFor(Duration.ofMillis(200));
         simulation.network().setInterceptor((_, _, message) -> message);
@@ -399,19 +396,27 @@ class LockSimulationTest {
     @Test
     void movedRowStaysUnderItsOldKeyIfTheCommitOfItsNewKeyIsLost() {
         execute(first, PER_KEY, "BEGIN", "UPDATE products SET id = 4 WHERE id = 1");
-        simulation
-                .network()
-                .setInterceptor((_, _, message) -> message instanceof ShardMessage.Request request
-                                && request.operation() instanceof Operation.Execute execute
-                                && execute.mode() == Operation.Mode.COMMIT
-                                && Arrays.equals(execute.shardKeys().getFirst(), KeyCodec.encodeValue(4L))
-                        ? null
-                        : message);
+        dropRequests(execute -> execute.mode() == Operation.Mode.COMMIT
+                && Arrays.equals(execute.shardKeys().getFirst(), KeyCodec.encodeValue(4L)));
 
         assertThat(cluster.executeAndWait(first, Duration.ofMinutes(2), "COMMIT")
                         .sqlState())
                 .isEqualTo("08007");
         assertThat(execute(second, createIncrement("products", 1))).containsExactly("1");
+    }
+
+    private void dropRequests(Predicate<Operation.Execute> isDropped) {
+        simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof ShardMessage.RequestBatch batch) {
+                for (RequestBatchReader requests = new RequestBatchReader(batch); requests.hasNext(); ) {
+                    if (requests.readRequest().operation() instanceof Operation.Execute execute
+                            && isDropped.test(execute)) {
+                        return null;
+                    }
+                }
+            }
+            return message;
+        });
     }
 
     private void assertIsLocked(String table, int key) {

@@ -1,0 +1,156 @@
+package io.lockstep.protocol.shard;
+
+import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.Message;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the requests of one client to one lane of one node. Numbers are varints unless they have a size.
+ *
+ * <pre>
+ * request  shard id, term, sequence, sequence - lowest pending sequence, known index, voter term, kind (1), [execute]
+ * kind     {@link Operation.Mode#code}, or {@link #OTHER_OPERATION} for the batch's next operation
+ * execute  transaction id, kept statement count + 1, count, shard key*, count, call*, count, plan*, options
+ * call     flags (1), [plan id (16)], parameters, [rows]
+ * options  timestamp (8), has time zone (1), [time zone], wait timeout, lock timeout, count, transaction id of a shared lock*
+ * </pre>
+ */
+final class RequestBatchWriter extends BatchWriter<Operation> {
+    static final int OTHER_OPERATION = -1;
+
+    /** Without it, the call has the plan of the request's previous call. */
+    static final int HAS_PLAN_ID = 1;
+
+    static final int HAS_ROWS = 2;
+    static final int IS_PARTIAL = 4;
+
+    private static final int MAX_SENT_PLAN_COUNT = 1024;
+
+    private final long clientId;
+
+    /** Prefixes of the ids of the plans that the destination probably has. It asks for any that it lacks. */
+    private final LongLinkedOpenHashSet sentPlanIds = new LongLinkedOpenHashSet();
+
+    RequestBatchWriter(Endpoint endpoint, Address destination, long clientId) {
+        super(endpoint, destination);
+        this.clientId = clientId;
+    }
+
+    /** The other parameters are those of {@link ShardMessage.Request}. */
+    void writeRequest(PendingRequest request, int shardId, long term, long lowestPendingSequence, long voterTerm) {
+        output.writeVarInt(shardId);
+        output.writeVarLong(term);
+        output.writeVarLong(request.sequence);
+        output.writeVarLong(request.sequence - lowestPendingSequence);
+        output.writeVarLong(request.knownIndex);
+        output.writeVarLong(voterTerm);
+        switch (request) {
+            case PendingRequest.Execute execute -> writeExecute(execute);
+            case PendingRequest.Control control -> {
+                output.writeByte(OTHER_OPERATION);
+                writeObject(control.operation, estimateBytes(control.operation));
+            }
+        }
+        finishEntry();
+    }
+
+    @Override
+    Message createMessage(byte[] entries, @Nullable List<byte[]> attachments, @Nullable List<Operation> objects) {
+        return new ShardMessage.RequestBatch(clientId, entries, attachments, objects);
+    }
+
+    private void writeExecute(PendingRequest.Execute request) {
+        output.writeByte(request.mode.code());
+        output.writeVarLong(request.transactionId);
+        output.writeVarInt(request.keptStatementCount + 1);
+        writeArrays(request.shardKeys);
+        boolean hasNewPlan = writeCalls(request.statements);
+        writeArrays(hasNewPlan || request.sendCount > 1 ? listPlans(request.statements) : List.of());
+        writeOptions(request.getOptions());
+    }
+
+    /** Returns whether a statement has a plan that was not sent before. */
+    private boolean writeCalls(List<ShardStatement> statements) {
+        output.writeVarInt(statements.size());
+        boolean hasNewPlan = false;
+        UUID previousPlanId = null;
+        for (int index = 0; index < statements.size(); index++) {
+            ShardStatement statement = statements.get(index);
+            UUID planId = statement.plan().id();
+            boolean changesPlan = !planId.equals(previousPlanId);
+            output.writeByte((changesPlan ? HAS_PLAN_ID : 0)
+                    | (statement.rows() == null ? 0 : HAS_ROWS)
+                    | (statement.isPartial() ? IS_PARTIAL : 0));
+            if (changesPlan) {
+                output.writeLong(planId.getMostSignificantBits());
+                output.writeLong(planId.getLeastSignificantBits());
+                hasNewPlan |= addSentPlan(planId);
+                previousPlanId = planId;
+            }
+            writeArray(statement.parameters());
+            if (statement.rows() != null) {
+                writeArray(statement.rows());
+            }
+        }
+        return hasNewPlan;
+    }
+
+    private boolean addSentPlan(UUID planId) {
+        boolean isNew = sentPlanIds.add(planId.getMostSignificantBits());
+        if (sentPlanIds.size() > MAX_SENT_PLAN_COUNT) {
+            sentPlanIds.removeFirstLong();
+        }
+        return isNew;
+    }
+
+    private void writeOptions(StatementOptions options) {
+        output.writeLong(options.transactionTimestamp());
+        output.writeBoolean(options.timeZone() != null);
+        if (options.timeZone() != null) {
+            output.writeString(options.timeZone());
+        }
+        output.writeVarInt(options.waitTimeoutMillis());
+        output.writeVarInt(options.lockTimeoutMillis());
+        List<LockId> sharedLocks = Objects.requireNonNullElse(options.sharedLocks(), List.of());
+        output.writeVarInt(sharedLocks.size());
+        for (int index = 0; index < sharedLocks.size(); index++) {
+            output.writeVarLong(((LockId.Rows) sharedLocks.get(index)).transactionId());
+        }
+    }
+
+    private void writeArrays(List<byte[]> arrays) {
+        output.writeVarInt(arrays.size());
+        for (int index = 0; index < arrays.size(); index++) {
+            writeArray(arrays.get(index));
+        }
+    }
+
+    private static List<byte[]> listPlans(List<ShardStatement> statements) {
+        return statements.stream()
+                .map(ShardStatement::plan)
+                .distinct()
+                .map(ShardPlan::encoded)
+                .toList();
+    }
+
+    private static long estimateBytes(Operation operation) {
+        return switch (operation) {
+            case Operation.FindRows find -> {
+                long byteCount = 0;
+                for (byte[] key : find.storageKeys()) {
+                    byteCount += key.length;
+                }
+                yield byteCount;
+            }
+            case Operation.RenewLeases renewal -> (long) Long.BYTES * renewal.transactionIds().length;
+            case Operation.AdoptSchema _ -> MIN_ATTACHMENT_BYTES;
+            default -> 0;
+        };
+    }
+}
