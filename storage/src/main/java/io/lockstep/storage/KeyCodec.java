@@ -3,7 +3,8 @@ package io.lockstep.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -37,7 +38,9 @@ public final class KeyCodec {
     private static final int TERMINATOR = 0x00;
     private static final int ESCAPE = 0x01;
 
-    private KeyCodec() {}
+    private static final Hasher64 FARM_HASH = Hashing.farmHashNa();
+
+private KeyCodec() {}
 
     /** Encodes {@code values} ascending with nulls last. */
     public static byte[] encode(@Nullable Object... values) {
@@ -245,7 +248,7 @@ public final class KeyCodec {
     }
 
     public static long hash(byte[] key, int offset, int length) {
-        return Hashing.farmHashFingerprint64().hashBytes(key, offset, length).asLong();
+        return FARM_HASH.hashBytesToLong(key, offset, length);
     }
 
     /** Returns the shard or partition of an ascending key. Partition p of n is partition p mod m of m if m divides n. */

@@ -72,7 +72,7 @@ public final class RowCodec {
         if (value instanceof Long integer) {
             writeLong(output, integer);
         } else if (value instanceof String text) {
-            writeText(output, text.getBytes(UTF_8));
+            byte[] utf8 = text.getBytes(UTF_8); writeText(output, utf8, 0, utf8.length);
         } else {
             writeOtherValue(output, value);
         }
@@ -118,13 +118,8 @@ public final class RowCodec {
         output.setSize(end);
     }
 
-    private static void writeText(ByteWriter output, byte[] utf8) {
-        if (utf8.length < SMALL_INTEGER - SHORT_TEXT) {
-            output.writeByte(SHORT_TEXT + utf8.length);
-            output.writeBytes(utf8);
-        } else {
-            writePayload(output, TEXT, utf8);
-        }
+    public static void writeText(ByteWriter output, byte[] utf8, int offset, int length) { if (length < SMALL_INTEGER - SHORT_TEXT) { output.writeByte(SHORT_TEXT + length); } else { output.writeByte(TEXT); output.writeVarInt(length); }
+output.writeBytes(utf8, offset, length);
     }
 
     private static void writePayload(ByteWriter output, int tag, byte[] payload) {

@@ -1,5 +1,7 @@
 package io.lockstep.storage;
 
+import com.google.common.hash.Hashing;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -76,6 +78,16 @@ class KeyCodecTest {
                 assertThat(KeyCodec.packLong(value))
                         .isEqualTo(key.length > Long.BYTES ? 0 : Longs.fromByteArray(Arrays.copyOf(key, Long.BYTES)));
             }
+        }
+    }
+
+    @Test
+    void hashesAsFarmHashFingerprint() {
+        byte[] bytes = new byte[1000];
+        Random random = new Random(1);
+        for (int length = 0; length < bytes.length; length++) {
+            random.nextBytes(bytes);
+            assertThat(KeyCodec.hash(bytes, 1, length)).isEqualTo(Hashing.farmHashFingerprint64().hashBytes(bytes, 1, length).asLong());
         }
     }
 }
