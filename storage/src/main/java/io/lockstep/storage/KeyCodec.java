@@ -40,7 +40,7 @@ public final class KeyCodec {
 
     private static final Hasher64 FARM_HASH = Hashing.farmHashNa();
 
-private KeyCodec() {}
+    private KeyCodec() {}
 
     /** Encodes {@code values} ascending with nulls last. */
     public static byte[] encode(@Nullable Object... values) {

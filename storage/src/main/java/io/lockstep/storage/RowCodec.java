@@ -72,7 +72,8 @@ public final class RowCodec {
         if (value instanceof Long integer) {
             writeLong(output, integer);
         } else if (value instanceof String text) {
-            byte[] utf8 = text.getBytes(UTF_8); writeText(output, utf8, 0, utf8.length);
+            byte[] utf8 = text.getBytes(UTF_8);
+            writeText(output, utf8, 0, utf8.length);
         } else {
             writeOtherValue(output, value);
         }
@@ -118,8 +119,14 @@ public final class RowCodec {
         output.setSize(end);
     }
 
-    public static void writeText(ByteWriter output, byte[] utf8, int offset, int length) { if (length < SMALL_INTEGER - SHORT_TEXT) { output.writeByte(SHORT_TEXT + length); } else { output.writeByte(TEXT); output.writeVarInt(length); }
-output.writeBytes(utf8, offset, length);
+    public static void writeText(ByteWriter output, byte[] utf8, int offset, int length) {
+        if (length < SMALL_INTEGER - SHORT_TEXT) {
+            output.writeByte(SHORT_TEXT + length);
+        } else {
+            output.writeByte(TEXT);
+            output.writeVarInt(length);
+        }
+        output.writeBytes(utf8, offset, length);
     }
 
     private static void writePayload(ByteWriter output, int tag, byte[] payload) {

@@ -1,14 +1,14 @@
 package io.lockstep.storage;
 
-import com.google.common.hash.Hashing;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -87,7 +87,10 @@ class KeyCodecTest {
         Random random = new Random(1);
         for (int length = 0; length < bytes.length; length++) {
             random.nextBytes(bytes);
-            assertThat(KeyCodec.hash(bytes, 1, length)).isEqualTo(Hashing.farmHashFingerprint64().hashBytes(bytes, 1, length).asLong());
+            assertThat(KeyCodec.hash(bytes, 1, length))
+                    .isEqualTo(Hashing.farmHashFingerprint64()
+                            .hashBytes(bytes, 1, length)
+                            .asLong());
         }
     }
 }

@@ -21,6 +21,7 @@ import io.lockstep.runtime.system.transport.ClientEncryption;
 import io.lockstep.runtime.system.transport.ComputeThreads;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.lockstep.runtime.system.transport.SystemEventLoop;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -30,6 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -53,7 +55,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
     private final List<SystemEventLoop> loops;
     private final ExecutorService blockingExecutor = startPool("blocking-", BLOCKING_THREAD_COUNT);
-    private final ExecutorService backgroundExecutor = startPool("background-", BACKGROUND_THREAD_COUNT);
+    private final ExecutorService backgroundExecutor;
     private final ExecutorService handshakeExecutor;
     private final PeerNetwork network;
     private final Disk disk;
@@ -77,6 +79,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         int computeCoreCount =
                 Math.ceilDiv(Math.min(loopCount, Runtime.getRuntime().availableProcessors()), 2);
         var computeThreads = new ComputeThreads(computeCoreCount, computationMemory);
+        this.backgroundExecutor = startPool(
+                new BackgroundScheduler(loopCount, this::sumLoopCpuNanos, System.nanoTime()), BACKGROUND_THREAD_COUNT);
         this.loops = IntStream.range(0, loopCount)
                 .mapToObj(index -> new SystemEventLoop(
                         "loop-" + index, blockingExecutor, backgroundExecutor, computeThreads, this::halt))
@@ -177,15 +181,18 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         return Ints.saturatedCast(limit - Math.min(limit / 2, MAX_RESERVED_DESCRIPTORS));
     }
 
-    /** Starts all threads at once, so that {@link ThreadScheduling} finds them. */
+    private long sumLoopCpuNanos() {
+        return loops.stream().mapToLong(SystemEventLoop::cpuNanos).sum();
+    }
+
     private static ExecutorService startPool(String namePrefix, int threadCount) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        return startPool(Thread.ofPlatform().name(namePrefix, 0).daemon().factory(), threadCount);
+    }
+
+    /** Starts all threads at once, so that {@link ThreadScheduling} finds them. */
+    private static ExecutorService startPool(ThreadFactory threads, int threadCount) {
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(threadCount, threadCount, 0, SECONDS, new LinkedBlockingQueue<>(), threads);
         pool.prestartAllCoreThreads();
         return pool;
     }

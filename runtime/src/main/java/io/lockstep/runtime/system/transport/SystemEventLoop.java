@@ -91,7 +91,7 @@ public final class SystemEventLoop implements EventLoop {
 
     @Override
     public long cpuNanos() {
-        return THREADS.getCurrentThreadCpuTime();
+        return THREADS.getThreadCpuTime(thread.threadId());
     }
 
     @Override
