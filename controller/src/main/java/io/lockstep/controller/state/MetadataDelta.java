@@ -37,7 +37,7 @@ public record MetadataDelta(
         List<Dataflow> dataflows,
         List<Long> removedDataflowIds,
         @Nullable Cut retainedCut,
-        @Nullable CatalogDelta catalog,
+        @Nullable CatalogDelta catalogDelta,
         List<DataflowChange> dataflowChanges) {
     /** The mutable part of an existing {@link Dataflow}, whose definition is neither sent nor copied again. */
     public record DataflowChange(
@@ -75,7 +75,9 @@ public record MetadataDelta(
                 + groups.size()
                 + dataflows.size()
                 + dataflowChanges.size()
-                + (catalog == null ? 0 : catalog.changed().listDefinitions().size());
+                + (catalogDelta == null
+                        ? 0
+                        : catalogDelta.changed().listDefinitions().size());
     }
 
     public ClusterMetadata applyTo(ClusterMetadata base) {
@@ -93,8 +95,8 @@ public record MetadataDelta(
                 base.clusterId(),
                 version,
                 Objects.requireNonNullElse(settings, base.settings()),
-                catalog != null
-                        ? catalog.applyTo(base.catalog())
+                catalogDelta != null
+                        ? catalogDelta.applyTo(base.catalog())
                         : Objects.requireNonNullElse(completeCatalog, base.catalog()),
                 updateNodes(base.nodes()),
                 controller,

@@ -77,6 +77,10 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
                 .toList();
     }
 
+    public static DataflowMap fromEncodedForm(Map<Long, Dataflow> dataflows) {
+        return new DataflowMap(dataflows);
+    }
+
     @Override
     public Map<Long, Dataflow> toEncodedForm() {
         return byId;

@@ -1,8 +1,6 @@
 package io.lockstep.protocol.stream;
 
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.codec.Codec;
-import io.lockstep.sql.SqlError;
 import java.nio.ByteBuffer;
 
 /**
@@ -28,7 +26,7 @@ public final class ChangeFormat {
     /** A row with a longer index or lookup key becomes an error row. */
     public static final int MAX_KEY_BYTES = 256 << 10;
 
-    public static final Codec<SqlError> ERROR_CODEC = Codec.of(SqlError.class);
+    public static final ErrorRowCodec ERROR_CODEC = new ErrorRowCodec();
 
     private ChangeFormat() {}
 

@@ -2,10 +2,10 @@ package io.lockstep.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lockstep.runtime.memory.LargeArrays;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Reading past the end throws {@link CodecException}. */
@@ -13,7 +13,7 @@ public final class ByteReader {
     private final byte[] array;
     private final int limit;
     private int position;
-    private @Nullable Queue<byte[]> attachments;
+    private @Nullable List<byte[]> attachments;
 
     public ByteReader(byte[] array) {
         this(array, 0, array.length);
@@ -44,12 +44,20 @@ public final class ByteReader {
 
     /** Advances by {@code byteCount} and returns the previous position. */
     public int skip(int byteCount) {
+        int start = position;
+        position = getOffsetAfter(byteCount);
+        return start;
+    }
+
+    void rewindTo(int earlierPosition) {
+        position = earlierPosition;
+    }
+
+    int getOffsetAfter(int byteCount) {
         if (byteCount < 0 || byteCount > remaining()) {
             throw new CodecException("cannot read " + byteCount + " bytes: " + remaining() + " remain");
         }
-        int start = position;
-        position += byteCount;
-        return start;
+        return position + byteCount;
     }
 
     public byte readByte() {
@@ -103,20 +111,12 @@ public final class ByteReader {
     }
 
     /** Supplies the arrays that {@link ByteWriter#setAttachments} collected. */
-    public void setAttachments(Queue<byte[]> source) {
-        attachments = source;
+    public void setAttachments(Collection<byte[]> source) {
+        attachments = List.copyOf(source);
     }
 
-    byte[] readArray() {
-        int length = readVarInt();
-        if (length < LargeArrays.MIN_BYTES || attachments == null) {
-            return readBytes(length);
-        }
-        byte[] attachment = attachments.poll();
-        if (attachment == null || attachment.length != length) {
-            throw new CodecException("an attachment of " + length + " bytes is missing");
-        }
-        return attachment;
+    List<byte[]> attachments() {
+        return attachments == null ? List.of() : attachments;
     }
 
     public String readString() {

@@ -2,7 +2,6 @@ package io.lockstep.runtime.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lockstep.runtime.memory.LargeArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -27,6 +26,7 @@ public final class ByteWriter {
     private byte[] array;
     private int size;
     private @Nullable List<byte[]> attachments;
+    private @Nullable ValueWriter valueWriter;
 
     public ByteWriter() {
         this(64);
@@ -58,9 +58,22 @@ public final class ByteWriter {
         array = Arrays.copyOf(array, Math.max(minCapacity, array.length * 2));
     }
 
-    /** While {@code target} is set, {@link #writeArray} adds large arrays to it instead of copying them. */
+    /** While {@code target} is set, a {@link Codec} adds large arrays to it instead of copying them. */
     public void setAttachments(@Nullable List<byte[]> target) {
         attachments = target;
+    }
+
+    @Nullable
+    List<byte[]> attachments() {
+        return attachments;
+    }
+
+    /** Returns the reusable state with which a {@link Codec} writes here. */
+    ValueWriter getValueWriter() {
+        if (valueWriter == null) {
+            valueWriter = new ValueWriter(this);
+        }
+        return valueWriter;
     }
 
     public void setSize(int newSize) {
@@ -168,16 +181,6 @@ public final class ByteWriter {
     public void writeLengthPrefixed(byte[] bytes, int offset, int length) {
         writeVarInt(length);
         writeBytes(bytes, offset, length);
-    }
-
-    /** Writes an array of a {@link Codec}'s value. */
-    void writeArray(byte[] bytes) {
-        writeVarInt(bytes.length);
-        if (bytes.length >= LargeArrays.MIN_BYTES && attachments != null) {
-            attachments.add(bytes);
-        } else {
-            writeBytes(bytes);
-        }
     }
 
     /** Writes length-prefixed UTF-8. */

@@ -1,7 +1,7 @@
 package io.lockstep.runtime.codec;
 
 /** Reports bytes that are not a valid encoding. */
-public final class CodecException extends RuntimeException {
+public sealed class CodecException extends RuntimeException permits UnknownTypeException {
     public CodecException(String message) {
         super(message);
     }

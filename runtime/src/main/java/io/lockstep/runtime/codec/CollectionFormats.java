@@ -3,11 +3,13 @@ package io.lockstep.runtime.codec;
 import java.lang.reflect.Array;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.RandomAccess;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The formats of arrays, collections and maps: a count, then the elements. */
+/** The formats of arrays of references, collections and maps: a count, then the elements. */
 final class CollectionFormats {
     private CollectionFormats() {}
 
@@ -21,70 +23,72 @@ final class CollectionFormats {
         return count;
     }
 
-    static Format forArray(Class<?> elementType, Format element) {
-        return Format.required(
-                Object.class,
-                (output, array) -> {
-                    int length = Array.getLength(array);
-                    output.writeVarInt(length);
-                    for (int i = 0; i < length; i++) {
-                        // Array.get and Array.set are native calls.
-                        element.write(
-                                output, array instanceof Object[] references ? references[i] : Array.get(array, i));
-                    }
-                },
-                input -> {
-                    int length = readCount(input);
-                    Object array = Array.newInstance(elementType, length);
-                    for (int i = 0; i < length; i++) {
-                        if (array instanceof Object[] references) {
-                            references[i] = element.read(input);
-                        } else {
-                            Array.set(array, i, element.read(input));
-                        }
-                    }
-                    return array;
-                });
+    record ArrayFormat(Class<?> elementType, Format elementFormat) implements Format {
+        @Override
+        public void writeContent(ValueWriter output, Object value) {
+            Object[] array = (Object[]) value;
+            output.bytes().writeVarInt(array.length);
+            for (Object element : array) {
+                elementFormat.write(output, element);
+            }
+        }
+
+        @Override
+        public Object readContent(ByteReader input, int end) {
+            @Nullable Object[] array = (Object[]) Array.newInstance(elementType, readCount(input));
+            for (int index = 0; index < array.length; index++) {
+                array[index] = elementFormat.read(input);
+            }
+            return array;
+        }
     }
 
-    static Format forCollection(IntFunction<Collection<@Nullable Object>> factory, Format element) {
-        return Format.required(
-                Object.class,
-                (output, value) -> {
-                    Collection<?> items = (Collection<?>) value;
-                    output.writeVarInt(items.size());
-                    for (Object item : items) {
-                        element.write(output, item);
-                    }
-                },
-                input -> {
-                    int count = readCount(input);
-                    Collection<@Nullable Object> items = factory.apply(count);
-                    for (int i = 0; i < count; i++) {
-                        items.add(element.read(input));
-                    }
-                    return items;
-                });
+    record CollectionFormat(IntFunction<Collection<@Nullable Object>> factory, Format elementFormat) implements Format {
+        @Override
+        public void writeContent(ValueWriter output, Object value) {
+            Collection<?> elements = (Collection<?>) value;
+            int count = elements.size();
+            output.bytes().writeVarInt(count);
+            if (elements instanceof List<?> list && list instanceof RandomAccess) {
+                // This method sees so many classes of lists that the JIT would allocate an iterator.
+                for (int index = 0; index < count; index++) {
+                    elementFormat.write(output, list.get(index));
+                }
+            } else {
+                elements.forEach(element -> elementFormat.write(output, element));
+            }
+        }
+
+        @Override
+        public Object readContent(ByteReader input, int end) {
+            int count = readCount(input);
+            Collection<@Nullable Object> elements = factory.apply(count);
+            for (int index = 0; index < count; index++) {
+                elements.add(elementFormat.read(input));
+            }
+            return elements;
+        }
     }
 
-    static Format forMap(Format keyFormat, Format valueFormat) {
-        return Format.required(
-                Object.class,
-                (output, value) -> {
-                    Map<?, ?> map = (Map<?, ?>) value;
-                    output.writeVarInt(map.size());
-                    map.forEach((key, item) -> {
-                        keyFormat.write(output, key);
-                        valueFormat.write(output, item);
-                    });
-                },
-                input -> {
-                    int count = readCount(input);
-                    Map<@Nullable Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(count);
-                    for (int i = 0; i < count; i++) {
-                        map.put(keyFormat.read(input), valueFormat.read(input));
-                    }
-                    return map;
-                });
+    record MapFormat(Format keyFormat, Format valueFormat) implements Format {
+        @Override
+        public void writeContent(ValueWriter output, Object value) {
+            Map<?, ?> map = (Map<?, ?>) value;
+            output.bytes().writeVarInt(map.size());
+            map.forEach((key, element) -> {
+                keyFormat.write(output, key);
+                valueFormat.write(output, element);
+            });
+        }
+
+        @Override
+        public Object readContent(ByteReader input, int end) {
+            int count = readCount(input);
+            Map<@Nullable Object, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(count);
+            for (int index = 0; index < count; index++) {
+                map.put(keyFormat.read(input), valueFormat.read(input));
+            }
+            return map;
+        }
     }
 }

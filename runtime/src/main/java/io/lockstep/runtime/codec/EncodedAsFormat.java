@@ -1,32 +1,44 @@
 package io.lockstep.runtime.codec;
 
+import com.google.common.base.Throwables;
 import com.google.common.reflect.TypeToken;
-import java.lang.reflect.Constructor;
-import org.jspecify.annotations.Nullable;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
 
 /** The format of an {@link EncodedAs}, which is that of its encoded form. */
-record EncodedAsFormat(Constructor<?> constructor, Format encodedForm) implements Format {
-    static Format forClass(Class<?> type) {
-        TypeToken<?> formType = TypeToken.of(type).resolveType(EncodedAs.class.getTypeParameters()[0]);
+record EncodedAsFormat(Class<?> type, MethodHandle factory, Format encodedForm) implements Format {
+    static Format create(Class<?> type, Formats formats) {
+        Type formType = EncodedAs.getFormType(type);
         try {
-            return new EncodedAsFormat(type.getConstructor(formType.getRawType()), Formats.forType(formType.getType()));
-        } catch (NoSuchMethodException e) {
-            throw new IllegalArgumentException(type.getName() + " has no public constructor that takes " + formType, e);
+            Method factory = type.getMethod("toEncodedForm")
+                    .getDeclaringClass()
+                    .getMethod("fromEncodedForm", TypeToken.of(formType).getRawType());
+            return new EncodedAsFormat(
+                    type,
+                    MethodHandles.lookup().unreflect(factory).asType(MethodType.genericMethodType(1)),
+                    formats.getFormat(formType));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalArgumentException(
+                    type.getName() + " has no public method fromEncodedForm(" + formType.getTypeName() + ")", e);
         }
     }
 
     @Override
-    public void write(ByteWriter output, @Nullable Object value) {
-        encodedForm.write(output, value == null ? null : ((EncodedAs<?>) value).toEncodedForm());
+    public void writeContent(ValueWriter output, Object value) {
+        encodedForm.writeContent(output, ((EncodedAs<?>) value).toEncodedForm());
     }
 
     @Override
-    public @Nullable Object read(ByteReader input) {
-        Object form = encodedForm.read(input);
+    public Object readContent(ByteReader input, int end) {
+        Object form = encodedForm.readContent(input, end);
         try {
-            return form == null ? null : constructor.newInstance(form);
-        } catch (ReflectiveOperationException e) {
-            throw new CodecException("invalid " + constructor.getName(), e);
+            return type.cast((Object) factory.invokeExact(form));
+        } catch (Throwable e) {
+            Throwables.throwIfInstanceOf(e, Error.class);
+            throw new CodecException("invalid " + type.getName(), e);
         }
     }
 }

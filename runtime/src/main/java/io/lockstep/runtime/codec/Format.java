@@ -1,53 +1,42 @@
 package io.lockstep.runtime.codec;
 
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the values of one Java type. */
+/**
+ * Encodes the values of one reference type, as the length of the content plus one (zero for null) and then the content.
+ * So a reader can skip a value without knowing its type.
+ *
+ * <p>Implementations that contain other formats are records, whose fields the JIT treats as constants.
+ */
 interface Format {
-    void write(ByteWriter output, @Nullable Object value);
+    void writeContent(ValueWriter output, Object value);
 
-    @Nullable
-    Object read(ByteReader input);
+    /** Reads content that ends at the offset {@code end}. What it leaves unread, a later release has added. */
+    Object readContent(ByteReader input, int end);
 
-    /** Returns the format of a type that has no null. */
-    static <T> Format required(Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
-        return new Required<>(type, writer, reader);
-    }
-
-    /** Returns this format preceded by a presence flag. */
-    default Format nullable() {
-        return new Flagged(this);
-    }
-
-    // These are records because the JIT treats the fields of a constant record as constants.
-
-    record Required<T>(Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader)
-            implements Format {
-        @Override
-        public void write(ByteWriter output, @Nullable Object value) {
-            writer.accept(output, type.cast(value));
-        }
-
-        @Override
-        public Object read(ByteReader input) {
-            return reader.apply(input);
+    default void write(ValueWriter output, @Nullable Object value) {
+        if (value == null) {
+            output.writeNull();
+        } else {
+            long mark = output.beginContent();
+            writeContent(output, value);
+            output.endContent(mark);
         }
     }
 
-    record Flagged(Format present) implements Format {
-        @Override
-        public void write(ByteWriter output, @Nullable Object value) {
-            output.writeBoolean(value != null);
-            if (value != null) {
-                present.write(output, value);
-            }
+    default @Nullable Object read(ByteReader input) {
+        int prefix = input.readVarInt();
+        if (prefix == 0) {
+            return null;
         }
+        int end = input.getOffsetAfter(prefix - 1);
+        Object value = readContent(input, end);
+        input.skip(end - input.position());
+        return value;
+    }
 
-        @Override
-        public @Nullable Object read(ByteReader input) {
-            return input.readBoolean() ? present.read(input) : null;
-        }
+    static void skipValue(ByteReader input) {
+        int prefix = input.readVarInt();
+        input.skip(prefix == 0 ? 0 : prefix - 1);
     }
 }

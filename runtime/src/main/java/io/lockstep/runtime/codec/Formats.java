@@ -2,9 +2,11 @@ package io.lockstep.runtime.codec;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Primitives;
 import com.google.common.reflect.TypeToken;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.CollectionFormats.ArrayFormat;
+import io.lockstep.runtime.codec.CollectionFormats.CollectionFormat;
+import io.lockstep.runtime.codec.CollectionFormats.MapFormat;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -13,58 +15,91 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Selects the format of a Java type. */
+/** The formats of Java types under one {@link Schema}. Thread-safe. */
 final class Formats {
-    private static final Map<Type, Format> CACHE = new ConcurrentHashMap<>();
+    private final Schema schema;
+    private final Map<Type, Format> formatsByType = new ConcurrentHashMap<>();
 
-    private Formats() {}
+    // Filled without synchronization, which is safe because a RecordFormat is usable through its final fields.
+    private final @Nullable RecordFormat[] variantsById = new RecordFormat[Schema.TYPE_ID_LIMIT];
+    private final ClassValue<RecordFormat> variantsByClass = new ClassValue<>() {
+        @Override
+        protected RecordFormat computeValue(Class<?> type) {
+            return getVariant(schema.getTypeId(type));
+        }
+    };
 
-    static Format forType(Type type) {
+    Formats(Schema schema) {
+        this.schema = schema;
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    Format getFormat(Type type) {
         // Not computeIfAbsent: creating a format looks up others.
-        Format format = CACHE.get(type);
+        Format format = formatsByType.get(type);
         if (format == null) {
             format = createFormat(type);
-            CACHE.put(type, format);
+            formatsByType.put(type, format);
         }
         return format;
     }
 
-    private static Format createFormat(Type type) {
+    /** Returns the format of a record that must have a type id. */
+    RecordFormat getVariant(Class<?> type) {
+        return variantsByClass.get(type);
+    }
+
+    RecordFormat getVariant(int typeId) {
+        RecordFormat format = typeId >= 0 && typeId < variantsById.length ? variantsById[typeId] : null;
+        return format == null ? loadVariant(typeId) : format;
+    }
+
+    private RecordFormat loadVariant(int typeId) {
+        TypeSchema listed = schema.findType(typeId);
+        Class<?> type = listed == null ? null : Class.forName(Formats.class.getModule(), listed.className());
+        if (type == null || !(getFormat(type) instanceof RecordFormat format)) {
+            throw new UnknownTypeException("no record has the type id " + typeId);
+        }
+        variantsById[typeId] = format;
+        return format;
+    }
+
+    private Format createFormat(Type type) {
         TypeToken<?> token = TypeToken.of(type);
         Class<?> raw = token.getRawType();
-        Format scalar = ScalarFormats.find(Primitives.wrap(raw));
+        Format scalar = ScalarFormats.find(raw);
         if (scalar != null) {
-            return raw.isPrimitive() ? scalar : scalar.nullable();
+            return scalar;
         } else if (raw == Object.class) {
-            return new SqlValueFormat();
-        } else if (raw == Message.class) {
-            return new MessageFormat();
+            return SqlValueFormat.INSTANCE;
         } else if (EncodedAs.class.isAssignableFrom(raw)) {
-            return EncodedAsFormat.forClass(raw);
+            return EncodedAsFormat.create(raw, this);
         } else if (raw.isRecord()) {
-            return new RecordFormat(raw);
+            return new RecordFormat(raw, schema.describeType(raw), this);
         } else if (raw.isEnum()) {
-            return VariantFormats.forEnum(raw).nullable();
-        } else if (raw.isSealed()) {
-            return VariantFormats.forSealedInterface(raw).nullable();
+            return new EnumFormat(raw, schema.describeType(raw).members());
+        } else if (raw.isInterface() && (raw.isSealed() || Message.class.isAssignableFrom(raw))) {
+            return new VariantFormat(raw, this);
         } else if (raw.isArray()) {
-            Format element = forType(requireNonNull(token.getComponentType()).getType());
-            return CollectionFormats.forArray(raw.getComponentType(), element).nullable();
+            return new ArrayFormat(
+                    raw.getComponentType(),
+                    getFormat(requireNonNull(token.getComponentType()).getType()));
         } else if (raw == List.class) {
-            return CollectionFormats.forCollection(ArrayList::new, forArgument(type, 0))
-                    .nullable();
+            return new CollectionFormat(ArrayList::new, getArgumentFormat(type, 0));
         } else if (raw == Set.class) {
-            return CollectionFormats.forCollection(LinkedHashSet::newLinkedHashSet, forArgument(type, 0))
-                    .nullable();
+            return new CollectionFormat(LinkedHashSet::newLinkedHashSet, getArgumentFormat(type, 0));
         } else if (raw == Map.class) {
-            return CollectionFormats.forMap(forArgument(type, 0), forArgument(type, 1))
-                    .nullable();
+            return new MapFormat(getArgumentFormat(type, 0), getArgumentFormat(type, 1));
         }
         throw new IllegalArgumentException("type " + type.getTypeName() + " has no binary format");
     }
 
-    private static Format forArgument(Type type, int index) {
-        return forType(((ParameterizedType) type).getActualTypeArguments()[index]);
+    private Format getArgumentFormat(Type type, int index) {
+        return getFormat(((ParameterizedType) type).getActualTypeArguments()[index]);
     }
 }

@@ -1,37 +1,51 @@
 package io.lockstep.runtime.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The formats of types without components. */
+/** The formats of the reference types that contain no other references. */
 final class ScalarFormats {
+    private interface ContentReader<T> {
+        T read(ByteReader input, int length);
+    }
+
+    private record ScalarFormat<T>(Class<T> type, BiConsumer<ByteWriter, T> writer, ContentReader<T> reader)
+            implements Format {
+        @Override
+        public void writeContent(ValueWriter output, Object value) {
+            writer.accept(output.bytes(), type.cast(value));
+        }
+
+        @Override
+        public Object readContent(ByteReader input, int end) {
+            return reader.read(input, end - input.position());
+        }
+    }
+
     private static final Map<Class<?>, Format> FORMATS = Map.ofEntries(
-            define(Boolean.class, ByteWriter::writeBoolean, ByteReader::readBoolean),
-            define(Byte.class, (output, value) -> output.writeByte(value), ByteReader::readByte),
-            define(Short.class, (output, value) -> output.writeShort(value), ByteReader::readShort),
-            define(Character.class, (output, value) -> output.writeShort(value), input -> (char) input.readShort()),
-            define(Integer.class, (output, value) -> output.writeSignedVarLong(value), input ->
+            define(Boolean.class, ByteWriter::writeBoolean, (input, _) -> input.readBoolean()),
+            define(Integer.class, (output, value) -> output.writeSignedVarLong(value), (input, _) ->
                     (int) input.readSignedVarLong()),
-            define(Long.class, ByteWriter::writeSignedVarLong, ByteReader::readSignedVarLong),
+            define(Long.class, ByteWriter::writeSignedVarLong, (input, _) -> input.readSignedVarLong()),
             define(
                     Double.class,
                     (output, value) -> output.writeLong(Double.doubleToLongBits(value)),
-                    input -> Double.longBitsToDouble(input.readLong())),
-            define(String.class, ByteWriter::writeString, ByteReader::readString),
-            define(byte[].class, ByteWriter::writeArray, ByteReader::readArray),
-            define(int[].class, ScalarFormats::writeInts, ScalarFormats::readInts),
-            define(long[].class, ScalarFormats::writeLongs, ScalarFormats::readLongs),
+                    (input, _) -> Double.longBitsToDouble(input.readLong())),
             define(
-                    BigDecimal.class,
-                    ScalarFormats::writeDecimal,
-                    input -> new BigDecimal(new BigInteger(input.readLengthPrefixed()), input.readVarInt())),
-            define(UUID.class, ScalarFormats::writeUuid, input -> new UUID(input.readLong(), input.readLong())));
+                    String.class,
+                    (output, value) -> output.writeBytes(value.getBytes(UTF_8)),
+                    (input, length) -> new String(input.array(), input.skip(length), length, UTF_8)),
+            define(int[].class, ScalarFormats::writeInts, (input, _) -> readInts(input)),
+            define(long[].class, ScalarFormats::writeLongs, (input, _) -> readLongs(input)),
+            define(BigDecimal.class, ScalarFormats::writeDecimal, (input, _) -> readDecimal(input)),
+            define(UUID.class, ScalarFormats::writeUuid, (input, _) -> new UUID(input.readLong(), input.readLong())),
+            Map.entry(byte[].class, new ByteArrayFormat()));
 
     private ScalarFormats() {}
 
@@ -40,13 +54,17 @@ final class ScalarFormats {
     }
 
     private static <T> Map.Entry<Class<?>, Format> define(
-            Class<T> type, BiConsumer<ByteWriter, T> writer, Function<ByteReader, T> reader) {
-        return Map.entry(type, Format.required(type, writer, reader));
+            Class<T> type, BiConsumer<ByteWriter, T> writer, ContentReader<T> reader) {
+        return Map.entry(type, new ScalarFormat<>(type, writer, reader));
     }
 
     private static void writeDecimal(ByteWriter output, BigDecimal value) {
         output.writeLengthPrefixed(value.unscaledValue().toByteArray());
         output.writeVarInt(value.scale());
+    }
+
+    private static BigDecimal readDecimal(ByteReader input) {
+        return new BigDecimal(new BigInteger(input.readLengthPrefixed()), input.readVarInt());
     }
 
     private static void writeUuid(ByteWriter output, UUID value) {
@@ -63,7 +81,9 @@ final class ScalarFormats {
 
     private static int[] readInts(ByteReader input) {
         int[] values = new int[CollectionFormats.readCount(input)];
-        Arrays.setAll(values, _ -> (int) input.readSignedVarLong());
+        for (int index = 0; index < values.length; index++) {
+            values[index] = (int) input.readSignedVarLong();
+        }
         return values;
     }
 
@@ -76,7 +96,9 @@ final class ScalarFormats {
 
     private static long[] readLongs(ByteReader input) {
         long[] values = new long[CollectionFormats.readCount(input)];
-        Arrays.setAll(values, _ -> input.readSignedVarLong());
+        for (int index = 0; index < values.length; index++) {
+            values[index] = input.readSignedVarLong();
+        }
         return values;
     }
 }

@@ -5,11 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
-/** The format of a component declared as {@code Object}: a type tag (zero for null), then the value. */
+/** The format of a component declared as {@code Object}: a type tag, then the content of the value. */
 final class SqlValueFormat implements Format {
-    /** A tag is an index in this list plus one, so entries may only be appended. */
+    /** A tag is an index in this list, so entries may only be appended. */
     private static final List<Class<?>> TYPES = List.of(
             Long.class,
             String.class,
@@ -20,21 +19,21 @@ final class SqlValueFormat implements Format {
             byte[].class,
             List.class);
 
+    static final Format INSTANCE = new SqlValueFormat();
+
     private final Format[] formats = TYPES.stream()
             .map(type -> Objects.requireNonNullElseGet(
-                    ScalarFormats.find(type), () -> CollectionFormats.forCollection(ArrayList::new, this)))
+                    ScalarFormats.find(type), () -> new CollectionFormats.CollectionFormat(ArrayList::new, this)))
             .toArray(Format[]::new);
 
+    private SqlValueFormat() {}
+
     @Override
-    public void write(ByteWriter output, @Nullable Object value) {
-        if (value == null) {
-            output.writeByte(0);
-            return;
-        }
-        for (int i = 0; i < formats.length; i++) {
-            if (TYPES.get(i).isInstance(value)) {
-                output.writeByte(i + 1);
-                formats[i].write(output, value);
+    public void writeContent(ValueWriter output, Object value) {
+        for (int tag = 0; tag < formats.length; tag++) {
+            if (TYPES.get(tag).isInstance(value)) {
+                output.bytes().writeByte(tag);
+                formats[tag].writeContent(output, value);
                 return;
             }
         }
@@ -42,11 +41,11 @@ final class SqlValueFormat implements Format {
     }
 
     @Override
-    public @Nullable Object read(ByteReader input) {
+    public Object readContent(ByteReader input, int end) {
         int tag = input.readByte();
-        if (tag < 0 || tag > formats.length) {
-            throw new CodecException("unknown SQL value tag " + tag);
+        if (tag < 0 || tag >= formats.length) {
+            throw new UnknownTypeException("no type of SQL value has the tag " + tag);
         }
-        return tag == 0 ? null : formats[tag - 1].read(input);
+        return formats[tag].readContent(input, end);
     }
 }

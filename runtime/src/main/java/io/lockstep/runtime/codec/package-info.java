@@ -1,2 +1,2 @@
-/** The binary format of messages and stored records, derived from their Java declarations. */
+/** The binary format of messages and stored records. See docs/formats.md. */
 package io.lockstep.runtime.codec;

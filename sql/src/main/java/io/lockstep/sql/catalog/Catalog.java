@@ -89,6 +89,10 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
         this.semanticsVersion = semanticsVersion;
     }
 
+    public static Catalog fromEncodedForm(Contents contents) {
+        return new Catalog(contents);
+    }
+
     @Override
     public Contents toEncodedForm() {
         return new Contents(

@@ -1,14 +1,13 @@
 package io.lockstep.view.read;
 
 import com.google.common.math.LongMath;
+import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.work.WorkMeter;
-import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.storage.KeyCodec;
@@ -246,7 +245,7 @@ final class PageScanner {
             if (cursor.readWeight() > 0) {
                 var encoded = new ByteReader(
                         access.getBytes(), cursor.getRowStart(), cursor.getRowEnd() - cursor.getRowStart());
-                throw new SqlException(Codec.of(SqlError.class).read(encoded));
+                throw new SqlException(ChangeFormat.ERROR_CODEC.read(encoded));
             }
         }
     }

@@ -14,7 +14,6 @@ import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
@@ -110,7 +109,7 @@ class PageScannerTest {
     void failsOnlyReadsThatIncludeAnErrorRow() {
         var replica = new TestTables(ONE_COLUMN);
         LongStream.of(1, 2, 4).forEach(value -> insertRow(replica, value, 1));
-        byte[] error = Codec.of(SqlError.class).encode(new SqlError("22012", "division by zero"));
+        byte[] error = ChangeFormat.ERROR_CODEC.encode(new SqlError("22012", "division by zero"));
         replica.applyChange(2, ChangeFormat.ERROR_CHANNEL, KeyCodec.encodeValue(3L), error, 1);
         replica.applyChange(3, ChangeFormat.ERROR_CHANNEL, KeyCodec.encodeValue(3L), error, -1);
         replica.applyChange(4, ChangeFormat.ERROR_CHANNEL, new byte[0], error, 1);

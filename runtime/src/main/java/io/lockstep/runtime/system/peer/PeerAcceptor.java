@@ -3,6 +3,7 @@ package io.lockstep.runtime.system.peer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.system.peer.PeerProtocol.Hello;
 import io.lockstep.runtime.system.peer.PeerProtocol.Transcript;
 import io.lockstep.runtime.system.transport.Sockets;
@@ -15,7 +16,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.FixedLengthFrameDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.security.MessageDigest;
 import java.util.Arrays;
 
 /** The acceptor's side of the handshake in {@link PeerProtocol}. It then hands over to a {@link PeerReceiver}. */
@@ -26,6 +26,7 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
     private final Cancellable timeout;
     private final byte[] nonce = PeerProtocol.createNonce();
     private boolean hasPreamble;
+    private int version;
 
     private PeerAcceptor(PeerNetwork network, Channel channel) {
         this.network = network;
@@ -52,20 +53,18 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void readPreamble(ByteBuf preamble) {
         checkArgument(preamble.readInt() == PeerProtocol.MAGIC, "it is not a Lockstep node");
-        short version = preamble.readShort();
-        checkArgument(
-                version == PeerProtocol.VERSION,
-                "its peer protocol version is %s, not %s",
-                version,
-                PeerProtocol.VERSION);
+        VersionRange offered = PeerProtocol.readVersions(preamble);
+        version = offered.findHighestCommon(settings.versions())
+                .orElseThrow(() -> new IllegalArgumentException("its peer protocol version is %s, but this node's is %s"
+                        .formatted(offered, settings.versions())));
         SystemEventLoop loop = network.loop(preamble.readUnsignedByte());
         boolean usesTls = preamble.readBoolean();
         checkArgument(usesTls || (Sockets.isLoopback(channel) && !settings.tlsOnLoopback()), "it does not use TLS");
         // Reading on the loop of the destination endpoints avoids a thread hand-off per frame.
-        channel.deregister().addListener(_ -> loop.io().register(channel).addListener(_ -> sendNonce(usesTls)));
+        channel.deregister().addListener(_ -> loop.io().register(channel).addListener(_ -> sendChallenge(usesTls)));
     }
 
-    private void sendNonce(boolean usesTls) {
+    private void sendChallenge(boolean usesTls) {
         if (!channel.isActive()) {
             return;
         }
@@ -74,27 +73,34 @@ final class PeerAcceptor extends SimpleChannelInboundHandler<ByteBuf> {
                         FixedLengthFrameDecoder.class,
                         null,
                         PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES));
-        Sockets.send(channel, Unpooled.wrappedBuffer(nonce));
+        Sockets.send(
+                channel,
+                PeerProtocol.writeVersions(Unpooled.buffer(), settings.versions())
+                        .writeBytes(nonce));
         if (usesTls) {
             network.startTls(channel, settings.secret().tlsContexts().server());
         }
     }
 
     private void authenticate(Hello hello) {
-        Transcript transcript = hello.transcript();
+        Transcript transcript = PeerProtocol.TRANSCRIPT_CODEC.decode(hello.transcript());
         checkArgument(
-                Arrays.equals(transcript.acceptorNonce(), nonce)
-                        && MessageDigest.isEqual(hello.proof(), transcript.signAsDialer(settings.secret())),
+                Arrays.equals(transcript.acceptorNonce(), nonce) && hello.isSignedWith(settings.secret()),
                 "it does not have this cluster's secret");
         checkArgument(
                 transcript.acceptorId() == settings.nodeId(),
                 "it expects node %s at this address",
                 transcript.acceptorId());
+        checkArgument(
+                transcript.version() == version,
+                "it negotiated version %s instead of %s",
+                transcript.version(),
+                version);
         timeout.cancel();
         network.setPeerAddress(transcript.dialerId(), transcript.dialerAddress());
         channel.pipeline().replace(this, null, new PeerReceiver(network, transcript.dialerId()));
         channel.pipeline().remove(LengthFieldBasedFrameDecoder.class);
-        byte[] proof = transcript.signAsAcceptor(settings.secret());
+        byte[] proof = hello.signAsAcceptor(settings.secret());
         Sockets.send(channel, PeerProtocol.createFrame(channel.alloc(), proof, proof.length));
     }
 

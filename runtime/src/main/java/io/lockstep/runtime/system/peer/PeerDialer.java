@@ -23,7 +23,7 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     private final int lane;
     private final Runnable onAuthenticated;
     private boolean usesTls;
-    private @Nullable Transcript transcript;
+    private @Nullable Hello hello;
 
     PeerDialer(PeerNetwork network, int peerId, int lane, Runnable onAuthenticated) {
         this.network = network;
@@ -36,23 +36,19 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         usesTls = settings.tlsOnLoopback() || !Sockets.isLoopback(context.channel());
-        context.pipeline().addFirst(new FixedLengthFrameDecoder(PeerProtocol.NONCE_BYTES));
+        context.pipeline().addFirst(new FixedLengthFrameDecoder(PeerProtocol.CHALLENGE_BYTES));
         Sockets.send(
                 context.channel(),
-                context.alloc()
-                        .buffer()
-                        .writeInt(PeerProtocol.MAGIC)
-                        .writeShort(PeerProtocol.VERSION)
+                PeerProtocol.writeVersions(context.alloc().buffer().writeInt(PeerProtocol.MAGIC), settings.versions())
                         .writeByte(lane)
                         .writeBoolean(usesTls));
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        byte[] bytes = ByteBufUtil.getBytes(frame);
-        if (transcript == null) {
-            sendHello(context, bytes);
-        } else if (MessageDigest.isEqual(bytes, transcript.signAsAcceptor(settings.secret()))) {
+        if (hello == null) {
+            sendHello(context, frame);
+        } else if (MessageDigest.isEqual(ByteBufUtil.getBytes(frame), hello.signAsAcceptor(settings.secret()))) {
             onAuthenticated.run();
         } else {
             LOG.warn(
@@ -63,7 +59,12 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private void sendHello(ChannelHandlerContext context, byte[] acceptorNonce) {
+    private void sendHello(ChannelHandlerContext context, ByteBuf challenge) {
+        // The acceptor reports a peer without a common version, and sends it no challenge.
+        int version = PeerProtocol.readVersions(challenge)
+                .findHighestCommon(settings.versions())
+                .orElseThrow();
+        byte[] acceptorNonce = ByteBufUtil.getBytes(challenge);
         context.pipeline()
                 .replace(
                         FixedLengthFrameDecoder.class,
@@ -72,11 +73,16 @@ final class PeerDialer extends SimpleChannelInboundHandler<ByteBuf> {
         if (usesTls) {
             network.startTls(context.channel(), settings.secret().tlsContexts().client());
         }
-        transcript = new Transcript(
-                settings.nodeId(), settings.advertisedAddress(), PeerProtocol.createNonce(), peerId, acceptorNonce);
-        byte[] hello =
-                PeerProtocol.HELLO_CODEC.encode(new Hello(transcript, transcript.signAsDialer(settings.secret())));
-        Sockets.send(context.channel(), PeerProtocol.createFrame(context.alloc(), hello, hello.length));
+        Transcript transcript = new Transcript(
+                settings.nodeId(),
+                settings.advertisedAddress(),
+                PeerProtocol.createNonce(),
+                peerId,
+                acceptorNonce,
+                version);
+        hello = Hello.sign(PeerProtocol.TRANSCRIPT_CODEC.encode(transcript), settings.secret());
+        byte[] encoded = PeerProtocol.HELLO_CODEC.encode(hello);
+        Sockets.send(context.channel(), PeerProtocol.createFrame(context.alloc(), encoded, encoded.length));
     }
 
     @Override

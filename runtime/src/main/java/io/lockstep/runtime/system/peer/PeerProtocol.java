@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.netty.buffer.ByteBuf;
@@ -12,50 +13,78 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 
 /**
  * The byte layout of a peer connection, which carries messages from the dialer to the acceptor.
  *
  * <pre>
- * dialer:   magic (int), version (short), lane (byte), TLS flag (byte)
- * acceptor: nonce
+ * dialer:   magic (int), lowest and highest version (a byte each), lane (byte), TLS flag (byte)
+ * acceptor: lowest and highest version, nonce
  * ... TLS starts here, if flagged. All later data is in frames: length (int), content.
  * dialer:   {@link Hello}
  * acceptor: its proof
  * dialer:   frames of (destination lane and endpoint, source lane and endpoint, message)*
  * </pre>
  *
+ * <p>The first two lines are the same in every version. The rest follows the highest version that both sides have.
+ *
  * <p>A message with large arrays has a frame of its own. The arrays precede it as attachments, so that neither side
  * copies them whole: the negated length (int), whether the message may be dropped (byte), content.
  */
 final class PeerProtocol {
     static final int MAGIC = 0x4C4B5350;
-    static final short VERSION = 4;
+    static final VersionRange VERSIONS = new VersionRange(4, 4);
     static final int PREAMBLE_BYTES = 8;
     static final int ATTACHMENT_HEADER_BYTES = Integer.BYTES + 1;
     static final int NONCE_BYTES = 16;
+    static final int CHALLENGE_BYTES = 2 + NONCE_BYTES;
     static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
     static final int MAX_FRAME_BYTES = 2 * Endpoint.MAX_MESSAGE_BYTES;
     static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(15);
     static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
     static final Codec<Hello> HELLO_CODEC = Codec.of(Hello.class);
+    static final Codec<Transcript> TRANSCRIPT_CODEC = Codec.of(Transcript.class);
     private static final SecureRandom NONCE_SOURCE = new SecureRandom();
 
-    /** What both sides sign. Each contributes a nonce, so neither proof can be replayed. */
-    record Transcript(int dialerId, String dialerAddress, byte[] dialerNonce, int acceptorId, byte[] acceptorNonce) {
-        byte[] signAsDialer(ClusterSecret secret) {
-            return secret.sign("dialer", Codec.of(Transcript.class).encode(this));
+    /**
+     * What both sides sign. Each contributes a nonce, so neither proof can be replayed.
+     *
+     * @param version the negotiated version, whose offers were sent without protection
+     */
+    record Transcript(
+            int dialerId,
+            String dialerAddress,
+            byte[] dialerNonce,
+            int acceptorId,
+            byte[] acceptorNonce,
+            int version) {}
+
+    /** Holds the {@link Transcript} as it was signed, because the acceptor's release may encode it differently. */
+    record Hello(byte[] transcript, byte[] proof) {
+        static Hello sign(byte[] transcript, ClusterSecret secret) {
+            return new Hello(transcript, secret.sign("dialer", transcript));
+        }
+
+        boolean isSignedWith(ClusterSecret secret) {
+            return MessageDigest.isEqual(proof, sign(transcript, secret).proof());
         }
 
         byte[] signAsAcceptor(ClusterSecret secret) {
-            return secret.sign("acceptor", Codec.of(Transcript.class).encode(this));
+            return secret.sign("acceptor", transcript);
         }
     }
 
-    record Hello(Transcript transcript, byte[] proof) {}
-
     private PeerProtocol() {}
+
+    static ByteBuf writeVersions(ByteBuf output, VersionRange versions) {
+        return output.writeByte(versions.min()).writeByte(versions.max());
+    }
+
+    static VersionRange readVersions(ByteBuf input) {
+        return new VersionRange(input.readUnsignedByte(), input.readUnsignedByte());
+    }
 
     static byte[] createNonce() {
         byte[] nonce = new byte[NONCE_BYTES];

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.runtime.Address;
+import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.UnknownTypeException;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +15,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Decodes the frames and attachments of an authenticated peer and delivers their messages. */
 final class PeerReceiver extends ByteToMessageDecoder {
@@ -30,6 +34,7 @@ final class PeerReceiver extends ByteToMessageDecoder {
     private int missingByteCount;
     private long attachmentReadCount;
     private boolean isDroppingMessage;
+    private boolean hasSkippedMessage;
     private boolean isStallCheckScheduled;
 
     PeerReceiver(PeerNetwork network, int peerId) {
@@ -95,12 +100,30 @@ final class PeerReceiver extends ByteToMessageDecoder {
 
     private void deliverMessages(ByteReader input) {
         if (!attachments.isEmpty()) {
-            input.setAttachments(attachments.clone());
+            input.setAttachments(attachments);
         }
         while (input.hasRemaining()) {
             Address destination = new Address(network.settings().nodeId(), input.readVarInt(), input.readVarLong());
             Address sender = new Address(peerId, input.readVarInt(), input.readVarLong());
-            network.deliver(sender, destination, PeerProtocol.MESSAGE_CODEC.read(input));
+            Message message = readKnownMessage(input);
+            if (message != null) {
+                network.deliver(sender, destination, message);
+            }
+        }
+    }
+
+    /** Skips a message that only another release understands, which is then lost as any message may be. */
+    private @Nullable Message readKnownMessage(ByteReader input) {
+        try {
+            return PeerProtocol.MESSAGE_CODEC.read(input);
+        } catch (UnknownTypeException e) {
+            if (!hasSkippedMessage) {
+                hasSkippedMessage = true;
+                LoggerFactory.getLogger(PeerReceiver.class)
+                        .warn("Skipping a message of node {}: {}", peerId, e.getMessage());
+            }
+            network.metrics().droppedMessages().increment();
+            return null;
         }
     }
 
