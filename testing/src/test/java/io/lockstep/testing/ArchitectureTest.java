@@ -83,6 +83,23 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    @Test
+    void transactionCoordinatorKnowsNeitherSessionsNorTheClientProtocol() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.lockstep.gateway.transaction")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages(List.of(
+                        "pgwire",
+                        "gateway.frontend",
+                        "gateway.query",
+                        "gateway.session",
+                        "gateway.statement",
+                        "gateway.write")))
+                .check(CLASSES);
+    }
+
     /** A residual filter is correct only together with its key ranges, so plans keep the whole filter. */
     @Test
     void onlyReadersOfKeyRangesUseResidualFilters() {

@@ -97,7 +97,16 @@ public final class Cancellation {
 
     /** Runs {@code listener} on a cancellation before {@code future} completes, and returns the same outcome. */
     public <T> LoopFuture<T> addListener(LoopFuture<T> future, Runnable listener) {
+        addListener(listener);
+        return future.whenComplete((_, _) -> removeListener(listener));
+    }
+
+    /** Runs {@code listener} on the next cancellation, unless it is removed first. */
+    public void addListener(Runnable listener) {
         listeners.add(listener);
-        return future.whenComplete((_, _) -> listeners.remove(listener));
+    }
+
+    public void removeListener(Runnable listener) {
+        listeners.remove(listener);
     }
 }

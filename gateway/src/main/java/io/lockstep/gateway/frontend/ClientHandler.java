@@ -3,7 +3,6 @@ package io.lockstep.gateway.frontend;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
-import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.statement.Portal;
 import io.lockstep.gateway.statement.PreparedStatement;
 import io.lockstep.gateway.statement.StatementCache;
@@ -84,7 +83,7 @@ final class ClientHandler implements FrontendHandler {
         session.lane()
                 .loop()
                 .execute(() -> connection.setIdleListener(() -> {
-                    if (!session.transaction().isInBlock()) {
+                    if (!session.coordinator().isInBlock()) {
                         connection.terminate(SHUTTING_DOWN);
                     }
                 }));
@@ -220,13 +219,14 @@ final class ClientHandler implements FrontendHandler {
     }
 
     void sendReadyForQuery() {
-        Transaction transaction = session.transaction();
         ByteWriter out = session.output();
         session.parameters().reportChanges(out);
-        BackendMessages.writeReadyForQuery(out, transaction.isFailed() ? 'E' : transaction.isInBlock() ? 'T' : 'I');
+        BackendMessages.writeReadyForQuery(
+                out,
+                session.coordinator().isFailed() ? 'E' : session.coordinator().isInBlock() ? 'T' : 'I');
         connection.output().requestFlush();
         long timeoutNanos = session.settings().idleInTransactionTimeoutNanos();
-        if (timeoutNanos > 0 && transaction.isInBlock()) {
+        if (timeoutNanos > 0 && session.coordinator().isInBlock()) {
             cancelIdleTimer();
             idleTimer = session.lane().loop().schedule(timeoutNanos, () -> connection.terminate(IDLE_TOO_LONG));
         }
@@ -245,7 +245,7 @@ final class ClientHandler implements FrontendHandler {
         SqlError error = session.transaction().describeFailure(cause);
         session.lane().resources().metrics().countError(error.sqlState());
         boolean endsRequest = connection.sendError(error);
-        return session.transaction().abort().thenRun(() -> {
+        return session.coordinator().abort().thenRun(() -> {
             if (endsRequest) {
                 sendReadyForQuery();
             }
@@ -297,7 +297,7 @@ final class ClientHandler implements FrontendHandler {
     private void releaseSession() {
         cancelIdleTimer();
         registry.close();
-        var _ = session.transaction().rollBack();
+        var _ = session.coordinator().rollBack();
         var _ = session.getAdvisoryLocks().releaseSessionLocks();
         closeListener.run();
     }

@@ -28,7 +28,7 @@ final class CatalogExport {
 
     private static LoopFuture<Catalog> fetchCommittedCatalog(Session session) {
         TransactionIsolation isolation = session.transaction().isolation();
-        TableLocks tableLocks = session.transaction().tableLocks();
+        TableLocks tableLocks = session.schema().tableLocks();
         return isolation.acquireSnapshot(true).thenCompose(snapshot -> {
             isolation.releaseSnapshot(snapshot);
             // A backup, which holds its cut, must contain no change that a rollback or a failed validation reverts.

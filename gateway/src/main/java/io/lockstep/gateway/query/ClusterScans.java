@@ -58,7 +58,7 @@ final class ClusterScans implements ScanProvider {
         this.indexes = new IndexChooser(lane.cluster(), cache, cut == null ? IndexAccess.CURRENT_CUT : cut.number());
         this.cut = cut;
         this.lockedRows = lockedRows;
-        this.lockedKeys = Set.copyOf(context.session().transaction().getLockedKeys());
+        this.lockedKeys = Set.copyOf(context.session().coordinator().rows().getLockedKeys());
     }
 
     static RowSource execute(Plan plan, StatementContext context, ScanProvider scans) {

@@ -29,8 +29,8 @@ public final class ConstraintCheck {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         Plan plan = check.violations();
         // A table that is new or truncated in unpublished DDL has no rows yet. Concurrent DDL may have taken its ids.
-        Catalog base = session.transaction().hasUnpublishedSchema()
-                ? session.transaction().getSchemaChanges().getBaseCatalog()
+        Catalog base = session.schema().hasUnpublishedChanges()
+                ? session.schema().getChanges().getBaseCatalog()
                 : catalog;
         List<Table> storedTables = LockedRows.listScannedTables(plan).stream()
                 .filter(table -> hasStorage(base, table) && hasStorage(catalog, table))
@@ -55,8 +55,7 @@ public final class ConstraintCheck {
 
     /** Reads under the definitions in {@code catalog}, and returns rows with the columns of {@code tables}. */
     private static LoopFuture<LockedRows> readOwnRows(Session session, Catalog catalog, List<Table> tables) {
-        return LockedRows.readTables(
-                        session.transaction(), catalog, Lists.transform(tables, table -> catalog.getTable(table.id())))
+        return LockedRows.readTables(session, catalog, Lists.transform(tables, table -> catalog.getTable(table.id())))
                 .thenApply(rows -> rows.convertColumns(tables));
     }
 

@@ -2,8 +2,8 @@ package io.lockstep.gateway.query;
 
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardStatement;
@@ -124,15 +124,16 @@ final class KeyedRead {
     private static LoopFuture<List<StatementResult>> readScans(
             Session session, ByteKey key, List<ShardStatement> statements) {
         Transaction transaction = session.transaction();
-        if (transaction.isolation().locksReads() || transaction.getLockedKeys().contains(key)) {
+        if (transaction.isolation().locksReads()
+                || session.coordinator().rows().getLockedKeys().contains(key)) {
             List<ShardCall> calls = statements.stream().map(ShardCall::ofQuery).toList();
             calls.forEach(call -> transaction.enqueue(key, call));
-            return transaction.flush().thenApply(_ -> Lists.transform(calls, ShardCall::getResult));
+            return session.coordinator().rows().flush().thenApply(_ -> Lists.transform(calls, ShardCall::getResult));
         }
         transaction.isolation().recordReadWithoutLock();
         return session.callShardCancellably(callback -> session.lane()
                         .shards()
-                        .read(key.bytes(), List.copyOf(statements), session.createStatementOptions(), callback))
+                        .read(key.bytes(), List.copyOf(statements), transaction.createStatementOptions(), callback))
                 .thenApply(ShardResult::statements);
     }
 }

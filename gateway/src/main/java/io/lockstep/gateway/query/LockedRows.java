@@ -5,8 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.ShardCall;
-import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
@@ -43,14 +42,15 @@ final class LockedRows {
     }
 
     /** Reads the rows of {@code tables}, which are definitions in {@code catalog}. */
-    static LoopFuture<LockedRows> readTables(Transaction transaction, Catalog catalog, List<Table> tables) {
+    static LoopFuture<LockedRows> readTables(Session session, Catalog catalog, List<Table> tables) {
         Map<Integer, List<ShardCall>> calls = new TreeMap<>();
         for (Table table : tables) {
-            if (table.hasPrimaryKey() && !transaction.getLockedKeys().isEmpty()) {
-                calls.computeIfAbsent(table.id(), _ -> enqueueTableRead(transaction, catalog, table));
+            if (table.hasPrimaryKey()
+                    && !session.coordinator().rows().getLockedKeys().isEmpty()) {
+                calls.computeIfAbsent(table.id(), _ -> enqueueTableRead(session, catalog, table));
             }
         }
-        return transaction.flush().thenApply(_ -> {
+        return session.coordinator().rows().flush().thenApply(_ -> {
             Map<Integer, List<List<Object[]>>> pages = new TreeMap<>();
             long byteCount = 0;
             for (Map.Entry<Integer, List<ShardCall>> tableCalls : calls.entrySet()) {
@@ -109,12 +109,12 @@ final class LockedRows {
                 .toList();
     }
 
-    private static List<ShardCall> enqueueTableRead(Transaction transaction, Catalog catalog, Table table) {
+    private static List<ShardCall> enqueueTableRead(Session session, Catalog catalog, Table table) {
         ShardPlan allRows = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(Plans.scanTable(table))));
         List<ShardCall> calls = new ArrayList<>();
-        for (ByteKey key : transaction.getLockedKeys()) {
+        for (ByteKey key : session.coordinator().rows().getLockedKeys()) {
             calls.add(ShardCall.ofQuery(new ShardStatement(allRows, new Object[0])));
-            transaction.enqueue(key, calls.getLast());
+            session.transaction().enqueue(key, calls.getLast());
         }
         return calls;
     }

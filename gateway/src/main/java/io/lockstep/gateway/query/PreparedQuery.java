@@ -146,7 +146,7 @@ public final class PreparedQuery {
         if (!needsSnapshot && !transaction.isolation().holdsOneCut()) {
             return session.token().awaitCoverage(isLatest).thenApply(_ -> execute(context, null, LockedRows.NONE));
         }
-        return LockedRows.readTables(transaction, catalog, scannedTables)
+        return LockedRows.readTables(session, catalog, scannedTables)
                 .thenCompose(lockedRows -> lockedRows.openSource(
                         session,
                         () -> coverKeyedShards(context)

@@ -139,9 +139,9 @@ final class SideEffectFunctions {
 
     /** Publishes {@code sequence} if the current transaction block has created it. */
     private static LoopFuture<Void> publishSequence(Session session, Sequence sequence) {
-        boolean isUnpublished = session.transaction().hasUnpublishedSchema()
+        boolean isUnpublished = session.schema().hasUnpublishedChanges()
                 && session.lane().cluster().metadata().catalog().findSequence(sequence.id()) == null;
-        return isUnpublished ? session.transaction().getSchemaChanges().publishEarly() : LoopFuture.DONE;
+        return isUnpublished ? session.schema().getChanges().publishEarly() : LoopFuture.DONE;
     }
 
     private static Sequence getSequence(Session session, Object[] arguments) {

@@ -65,7 +65,7 @@ public final class StatementContext implements EvaluationContext {
     public long getTransactionTimestamp() {
         if (transactionTimestamp == null) {
             transactionTimestamp =
-                    WorkMeter.callOnLoop(() -> session.transaction().getTimestamp());
+                    WorkMeter.callOnLoop(() -> session.coordinator().getTimestamp());
         }
         return transactionTimestamp;
     }

@@ -25,8 +25,9 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     private BatchTransaction(Session session, List<byte[]> shardKeys) {
         this.session = session;
         this.transaction = session.lane().shards().begin(shardKeys, this::onLockWait);
-        this.options = session.createStatementOptions()
-                .withSharedLocks(session.transaction().listRowLocks(shardKeys));
+        this.options = session.transaction()
+                .createStatementOptions()
+                .withSharedLocks(session.coordinator().rows().listLocks(shardKeys));
     }
 
     /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
@@ -53,13 +54,13 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
     /** Batches lock their keys in ascending order, but the row locks of the session are outside that order. */
     @Override
     public boolean isAbortable() {
-        return !session.transaction().getLockedKeys().isEmpty();
+        return !session.coordinator().rows().getLockedKeys().isEmpty();
     }
 
     /** All batches of a session have one rank as victims. Otherwise two sessions could each lose a batch. */
     @Override
     public long getStartTimestamp(long waitStartTimestamp) {
-        return session.transaction().getTimestamp();
+        return session.coordinator().getTimestamp();
     }
 
     private void commit(ShardStatement statement, Consumer<ShardResult> callback) {

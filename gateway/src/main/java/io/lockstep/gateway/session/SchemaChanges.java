@@ -51,7 +51,7 @@ public final class SchemaChanges {
     /** Adds {@code change}, which was bound against {@code catalog}. */
     void add(Catalog catalog, CatalogChange change, List<Validation> validations) {
         steps.add(new Step(change, validations, catalog, catalog.apply(change)));
-        followsRowChanges = !session.transaction().getLockedKeys().isEmpty();
+        followsRowChanges = !session.coordinator().rows().getLockedKeys().isEmpty();
     }
 
     /** Publishes the changes so far, ahead of COMMIT. */
@@ -78,13 +78,13 @@ public final class SchemaChanges {
                             "Move the schema changes before the first write, or SET lockstep.atomicity = 'per_key' to commit the earlier writes.");
         }
         return SchemaPublisher.checkRows(listValidations(), true)
-                .thenCompose(_ -> session.transaction().commitWritesEarly())
+                .thenCompose(_ -> session.coordinator().commitWritesEarly())
                 .thenCompose(_ -> publishRevertibly());
     }
 
     /** Publishes the remaining changes. If that makes them provisional, the commit has yet to confirm them. */
     LoopFuture<Void> publishForCommit() {
-        boolean hasRowChanges = session.transaction().hasLocked();
+        boolean hasRowChanges = session.coordinator().rows().isActive();
         if (!hasUnpublishedChanges()) {
             return LoopFuture.DONE;
         }
@@ -105,10 +105,10 @@ public final class SchemaChanges {
         Catalog catalog = session.lane().cluster().metadata().catalog();
         return SchemaPublisher.publish(
                         session,
-                        tableLocks.createPlanLock(session.transaction().getUsedTableIds(), catalog),
+                        tableLocks.createPlanLock(session.coordinator().rows().getUsedTableIds(), catalog),
                         null,
                         List.of())
-                .thenCompose(_ -> session.transaction().adoptSchema(catalog, catalog));
+                .thenCompose(_ -> session.schema().adoptSchema(catalog, catalog));
     }
 
     /**
@@ -131,14 +131,14 @@ public final class SchemaChanges {
                     if (!before.users().equals(after.users())) {
                         compensations.push(_ -> createUserUndo(before, after));
                     }
-                    return session.transaction().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
+                    return session.schema().adoptSchema(before, after).thenCompose(_ -> rowCheck.get());
                 })));
     }
 
     private LoopFuture<Void> publishRevertibly() {
         // Outside a block the ids of new objects are not predicted, and a compensation needs them.
         if (provisionalChanges.isActive()
-                || !session.transaction().isInBlock()
+                || !session.coordinator().isInBlock()
                 || changesUsedTable()
                 || !isCompensable()) {
             return publishProvisionally();
@@ -157,7 +157,7 @@ public final class SchemaChanges {
     /** Runs {@code attempt}. A block repeats it while it conflicts with a table lock; a statement is bound again instead. */
     private LoopFuture<Void> publish(Supplier<LoopFuture<Void>> attempt) {
         return Futures.call(attempt)
-                .exceptionallyCompose(failure -> session.transaction().isInBlock()
+                .exceptionallyCompose(failure -> session.coordinator().isInBlock()
                         ? retryAfterConflict(
                                 failure,
                                 attempt,
@@ -192,7 +192,8 @@ public final class SchemaChanges {
     private boolean changesUsedTable() {
         Catalog before = getBaseCatalog();
         Catalog after = getLocalCatalog();
-        return session.transaction()
+        return session.coordinator()
+                .rows()
                 .getUsedTableIds()
                 .intStream()
                 .anyMatch(id -> before.findTable(id) == null
@@ -261,7 +262,7 @@ public final class SchemaChanges {
 
     /** Returns the base catalog if a step may name an object by the id that an earlier one is predicted to give it. */
     private @Nullable Catalog findPredictionBase() {
-        return session.transaction().isInBlock() ? getBaseCatalog() : null;
+        return session.coordinator().isInBlock() ? getBaseCatalog() : null;
     }
 
     private List<Validation> listValidations() {

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.session;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;

@@ -1,19 +1,19 @@
 package io.lockstep.gateway.session;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Streams;
 import io.lockstep.gateway.async.Cancellation;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
+import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.PgConnection;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -23,7 +23,6 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
-import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -53,6 +52,8 @@ public final class Session {
     private final SessionToken token;
     private final SessionParameters parameters;
     private final Transaction transaction;
+    private final SchemaTransaction schema;
+    private final TransactionCoordinator coordinator;
     private @Nullable AdvisoryLocks advisoryLocks;
     private final SequenceValues sequenceValues = new SequenceValues();
     private @Nullable Privilege privilege;
@@ -68,6 +69,14 @@ public final class Session {
         this.token = new SessionToken(this, lane);
         this.parameters = new SessionParameters(this);
         this.transaction = new Transaction(this);
+        this.schema = new SchemaTransaction(this);
+        this.coordinator = new TransactionCoordinator(
+                transaction,
+                schema,
+                lane.loop(),
+                lane.shards(),
+                lane.transactionPacer(),
+                lane.resources().metrics().writes());
     }
 
     public Lane lane() {
@@ -111,6 +120,14 @@ public final class Session {
         return transaction;
     }
 
+    public TransactionCoordinator coordinator() {
+        return coordinator;
+    }
+
+    public SchemaTransaction schema() {
+        return schema;
+    }
+
     public AdvisoryLocks getAdvisoryLocks() {
         if (advisoryLocks == null) {
             advisoryLocks = new AdvisoryLocks(this);
@@ -119,8 +136,9 @@ public final class Session {
     }
 
     Stream<LockId> streamHeldLocks() {
-        return Stream.concat(
-                transaction.streamHeldLocks(),
+        return Streams.concat(
+                schema.tableLocks().streamHeldLocks(),
+                coordinator.rows().streamHeldLocks(),
                 advisoryLocks == null ? Stream.empty() : advisoryLocks.streamHeldLocks());
     }
 
@@ -261,17 +279,6 @@ public final class Session {
                     }
                     return result;
                 });
-    }
-
-    public StatementOptions createStatementOptions() {
-        Settings settings = settings();
-        return new StatementOptions(
-                transaction.getTimestamp(),
-                settings.timeZone().equals(ZoneOffset.UTC)
-                        ? null
-                        : settings.timeZone().getId(),
-                (int) NANOSECONDS.toMillis(settings.waitTimeoutNanos()),
-                (int) NANOSECONDS.toMillis(settings.lockTimeoutNanos()));
     }
 
     private static int findUserId(Catalog catalog, String name) {

@@ -1,5 +1,7 @@
 package io.lockstep.gateway.session;
 
+import static io.lockstep.gateway.transaction.TransactionContext.NO_SHARD;
+
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
@@ -14,7 +16,6 @@ import io.lockstep.sql.SqlState;
 
 /** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
 public final class SessionToken {
-    static final int NO_SHARD = -1;
 
     private final Session session;
     private final Lane lane;
@@ -80,7 +81,7 @@ public final class SessionToken {
      * Waits until a write to {@code shardId} may commit. Any cut that contains the write is later than the one awaited
      * here, so it also contains everything that the session did before. The shard's own log orders its own positions.
      */
-    LoopFuture<Void> awaitAdmission(int shardId) {
+    LoopFuture<Void> awaitCausalDependencies(int shardId) {
         LoopFuture<Void> admission = awaitPositions(shardId);
         if (admission.isDone()) {
             return admission;

@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.gateway.lane.Lane;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlException;
@@ -59,7 +60,7 @@ public final class TableLocks {
     /** Returns a catalog after {@code staleVersion} in which no other transaction locks the table of {@code write}. */
     public LoopFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write) {
         return session.awaitCatalogAfter(staleVersion).thenCompose(catalog -> {
-            session.transaction().provisionalChanges().checkInEffect(catalog);
+            session.schema().provisionalChanges().checkInEffect(catalog);
             TableLock conflict = findConflict(
                     catalog,
                     lock -> lock.tableIds().contains(write.replan(catalog).tableId()));

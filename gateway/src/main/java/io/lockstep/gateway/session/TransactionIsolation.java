@@ -31,12 +31,14 @@ public final class TransactionIsolation {
 
     /** Returns whether all statements read at one cut. */
     public boolean holdsOneCut() {
-        return transaction.isInBlock() && isReadOnly();
+        return session.coordinator().isInBlock() && isReadOnly();
     }
 
     /** Returns whether a read must hold the lock on its shard key value. */
     public boolean locksReads() {
-        return (transaction.isInBlock() || transaction.hasLocked() || hasWrite)
+        return (session.coordinator().isInBlock()
+                        || session.coordinator().rows().isActive()
+                        || hasWrite)
                 && !isReadOnly()
                 && getLevel() != Isolation.READ_COMMITTED;
     }

@@ -32,8 +32,8 @@ final class AdminCommands {
             throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
         }
         validateViews(change);
-        return session.transaction()
-                .changeSchema(
+        return session.schema()
+                .applyChange(
                         catalog,
                         change,
                         Lists.transform(
@@ -42,7 +42,7 @@ final class AdminCommands {
     }
 
     static LoopFuture<Void> refreshView(Session session, int viewId) {
-        if (session.transaction().hasUnpublishedSchema()
+        if (session.schema().hasUnpublishedChanges()
                 && session.lane().cluster().metadata().catalog().findView(viewId) == null) {
             return LoopFuture.DONE; // COMMIT builds it.
         }
@@ -75,7 +75,7 @@ final class AdminCommands {
     }
 
     static LoopFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {
-        session.transaction().checkOutsideBlock("ALTER SYSTEM");
+        session.coordinator().checkOutsideBlock("ALTER SYSTEM");
         return session.call((onDone, onError) -> session.lane()
                 .controller()
                 .alterSystem(setting.name(), setting.value(), () -> onDone.accept(null), onError));

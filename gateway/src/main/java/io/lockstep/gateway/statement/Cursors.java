@@ -49,7 +49,7 @@ final class Cursors {
     static LoopFuture<Void> declare(
             Session session, StatementRegistry registry, Command.DeclareCursor command, Portal declaration) {
         if (!command.isHoldable()) {
-            session.transaction().checkInBlock("DECLARE CURSOR");
+            session.coordinator().checkInBlock("DECLARE CURSOR");
         }
         LoopFuture<RowSource> source =
                 openQuery(session, declaration.statement().compiled(), declaration);
@@ -101,7 +101,7 @@ final class Cursors {
     }
 
     static LoopFuture<Void> subscribe(Session session, Portal portal, Catalog catalog, Command.Subscribe command) {
-        session.transaction().checkOutsideBlock("SUBSCRIBE");
+        session.coordinator().checkOutsideBlock("SUBSCRIBE");
         return session.token().awaitCoverage(session.settings().readsLatest()).thenCompose(_ -> {
             ChangeFeed feed = new ChangeFeed(session, catalog, command);
             return copyOut(session, portal, command.options(), feed.getColumns(), feed);

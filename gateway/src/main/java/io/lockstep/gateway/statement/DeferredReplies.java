@@ -52,7 +52,7 @@ final class DeferredReplies {
         return !replies.isEmpty()
                 && (lacksMemory
                         || output.deferredBytes() >= MAX_DEFERRED_BYTES
-                        || session.transaction().isQueueFull());
+                        || session.coordinator().rows().isQueueFull());
     }
 
     void add(Portal portal, String command, WriteOutcome outcome) {
@@ -128,7 +128,7 @@ final class DeferredReplies {
     }
 
     private SqlException createUnsentResultError(SqlError cause) {
-        return session.transaction().isInBlock()
+        return session.coordinator().isInBlock()
                 ? new SqlException(cause)
                 : new SqlException(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,

@@ -92,7 +92,7 @@ public final class ParsedStatement {
             return LoopFuture.completedFuture(cached);
         }
         ZoneId timeZone = session.settings().timeZone();
-        long timestamp = session.transaction().getTimestamp();
+        long timestamp = session.coordinator().getTimestamp();
         boolean isShared = isShareable(session);
         BindingContext context = new BindingContext(catalog, timeZone, timestamp);
         return SessionWork.compute(session, () -> {
@@ -114,7 +114,7 @@ public final class ParsedStatement {
 
     /** The versions of a transaction's private catalogs are not unique. */
     private static boolean isShareable(Session session) {
-        return !session.transaction().hasUnpublishedSchema();
+        return !session.schema().hasUnpublishedChanges();
     }
 
     private BoundStatement bind(BindingContext context) {

@@ -57,9 +57,9 @@ public final class PreparedStatement {
     }
 
     /** Throws if {@code transaction} has failed and this statement does not end that state. */
-    void checkTransactionState(Transaction transaction) {
+    void checkTransactionState(Session session) {
         Command command = compiled.command();
-        if (transaction.isFailed()
+        if (session.coordinator().isFailed()
                 && !(command instanceof SessionCommand.Commit
                         || command instanceof SessionCommand.Rollback
                         || command instanceof SessionCommand.RollbackToSavepoint)) {

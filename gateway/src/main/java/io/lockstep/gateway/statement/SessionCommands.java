@@ -30,10 +30,11 @@ final class SessionCommands {
             case SessionCommand.Begin begin -> transaction.begin(begin.modes());
             case SessionCommand.Rollback _ -> {
                 warnIfOutsideBlock(session);
-                return transaction.rollBack();
+                return session.coordinator().rollBack();
             }
             case SessionCommand.Savepoint(String name) -> transaction.createSavepoint(name);
-            case SessionCommand.ReleaseSavepoint(String name) -> transaction.releaseSavepoint(name);
+            case SessionCommand.ReleaseSavepoint(String name) ->
+                session.coordinator().releaseSavepoint(name);
             case SessionCommand.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
             case SessionCommand.SetTransaction set
             when set.isSessionDefault() -> session.parameters().setDefaultModes(set.modes());
@@ -72,7 +73,7 @@ final class SessionCommands {
     }
 
     static void warnIfOutsideBlock(Session session) {
-        if (!session.transaction().isInBlock()) {
+        if (!session.coordinator().isInBlock()) {
             session.sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
         }
     }
@@ -98,7 +99,7 @@ final class SessionCommands {
 
     /** Keeps the token: a pool's next user may see newer data than it needs, but never older. */
     private static LoopFuture<?> discardAll(Session session, StatementRegistry registry) {
-        session.transaction().checkOutsideBlock("DISCARD ALL");
+        session.coordinator().checkOutsideBlock("DISCARD ALL");
         registry.closePortals(true);
         registry.closeNamedStatements();
         session.parameters().resetAll();

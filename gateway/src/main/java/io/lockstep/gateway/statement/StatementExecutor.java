@@ -59,7 +59,7 @@ public final class StatementExecutor {
     public LoopFuture<Void> execute(Portal portal, int maxRowCount) {
         long rowLimit = maxRowCount == 0 || !portal.statement().returnsRows() ? ResultCursor.ALL_ROWS : maxRowCount;
         Command command = portal.statement().compiled().command();
-        portal.statement().checkTransactionState(transaction);
+        portal.statement().checkTransactionState(session);
         if (portal.hasStarted()) {
             return flushWrites().thenCompose(_ -> sendRows(portal, rowLimit));
         }
@@ -89,7 +89,9 @@ public final class StatementExecutor {
 
     /** Runs the queued writes, without committing them, and writes their replies. */
     public LoopFuture<Void> flushWrites() {
-        return replies.isEmpty() ? LoopFuture.DONE : replies.writeAfter(transaction.flush(), false);
+        return replies.isEmpty()
+                ? LoopFuture.DONE
+                : replies.writeAfter(session.coordinator().rows().flush(), false);
     }
 
     public LoopFuture<Void> flushWritesIfFull() {
@@ -98,7 +100,9 @@ public final class StatementExecutor {
 
     /** Ends a request: commits an implicit transaction, or brings a block up to date. */
     public LoopFuture<Void> sync() {
-        return transaction.isInBlock() ? flushWrites() : replies.writeAfter(transaction.commit(), true);
+        return session.coordinator().isInBlock()
+                ? flushWrites()
+                : replies.writeAfter(session.coordinator().commit(), true);
     }
 
     /** Runs {@code action} if a write before the current message turns out to have failed. */
@@ -119,11 +123,11 @@ public final class StatementExecutor {
 
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
-        if (!transaction.hasUnpublishedSchema() || !statement.accessesRows()) {
+        if (!session.schema().hasUnpublishedChanges() || !statement.accessesRows()) {
             return run(statement, portal, rowLimit);
         }
         Catalog published = session.lane().cluster().metadata().catalog();
-        SchemaChanges changes = transaction.getSchemaChanges();
+        SchemaChanges changes = session.schema().getChanges();
         // Concurrent DDL can publish the same ids and revisions as this transaction has assigned to other definitions.
         return statement.accessesSameRelationsIn(changes.getBaseCatalog())
                         && statement.accessesSameRelationsIn(published)
@@ -136,10 +140,10 @@ public final class StatementExecutor {
     /** Runs the statement, and starts it again if its plan is stale or its cut expires before it has had any effect. */
     private LoopFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
         if (!statement.catalog().tableLocks().isEmpty()
-                || transaction.provisionalChanges().isActive()) {
+                || session.schema().provisionalChanges().isActive()) {
             TableLock conflict = checkTableLocks(statement);
             if (conflict != null) {
-                return transaction.tableLocks().awaitRelease(conflict).thenCompose(_ -> start(portal, rowLimit));
+                return session.schema().tableLocks().awaitRelease(conflict).thenCompose(_ -> start(portal, rowLimit));
             }
         }
         long progress = session.progress();
@@ -183,12 +187,12 @@ public final class StatementExecutor {
         if (!statement.accessesRows()) {
             return null;
         }
-        transaction.provisionalChanges().checkInEffect(statement.catalog());
+        session.schema().provisionalChanges().checkInEffect(statement.catalog());
         WritePlan write = statement.findWritePlan();
         if (write != null) {
-            transaction.provisionalChanges().recordWrite(statement.catalog(), write);
+            session.schema().provisionalChanges().recordWrite(statement.catalog(), write);
         }
-        return transaction.tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
+        return session.schema().tableLocks().findConflict(statement.catalog(), statement::conflictsWith);
     }
 
     /** The first partition chooses the cut of a query. If its replica lags, the others may have dropped that cut. */
@@ -288,7 +292,7 @@ public final class StatementExecutor {
 
     /** Starts the pipelined page reads that follow a forwarded one, at the cut that it has just returned. */
     private void startReadAhead() {
-        if (transaction.isInBlock() || session.settings().readsLatest()) {
+        if (session.coordinator().isInBlock() || session.settings().readsLatest()) {
             return;
         }
         ReadAhead reads = new ReadAhead(session);
@@ -315,16 +319,17 @@ public final class StatementExecutor {
                 portal,
                 tag,
                 rowLimit,
-                replies.writeAfter(transaction.flush(), false)
+                replies.writeAfter(session.coordinator().rows().flush(), false)
                         .thenApply(_ -> RowSource.of(outcome.decodeReturnedRows())));
     }
 
     private LoopFuture<Void> commit() {
-        if (transaction.isFailed()) {
-            return completeWithTag("ROLLBACK", transaction.rollBack());
+        if (session.coordinator().isFailed()) {
+            return completeWithTag("ROLLBACK", session.coordinator().rollBack());
         }
         SessionCommands.warnIfOutsideBlock(session);
-        return completeWithTag("COMMIT", replies.writeAfter(transaction.commit(), false));
+        return completeWithTag(
+                "COMMIT", replies.writeAfter(session.coordinator().commit(), false));
     }
 
     private LoopFuture<Void> sendResult(Portal portal, String tag, long rowLimit, LoopFuture<RowSource> result) {

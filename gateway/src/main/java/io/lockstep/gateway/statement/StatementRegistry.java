@@ -78,7 +78,7 @@ public final class StatementRegistry {
     public LoopFuture<PreparedStatement> prepare(ParsedStatement parsed) {
         LoopFuture<CompiledStatement> compiled =
                 parsed.compile(session, session.transaction().getCatalog());
-        if (session.transaction().isFailed()) {
+        if (session.coordinator().isFailed()) {
             compiled =
                     compiled.exceptionallyCompose(_ -> LoopFuture.failedFuture(new SqlException(Transaction.FAILED)));
         }
@@ -97,7 +97,7 @@ public final class StatementRegistry {
         };
         PreparedStatement statement = new PreparedStatement(parsed, compiled, columns);
         if (!compiled.isEmpty()) {
-            statement.checkTransactionState(session.transaction());
+            statement.checkTransactionState(session);
         }
         return statement;
     }
@@ -150,7 +150,7 @@ public final class StatementRegistry {
     }
 
     public void addPortal(String name, Portal portal) {
-        portal.statement().checkTransactionState(session.transaction());
+        portal.statement().checkTransactionState(session);
         if (name.isEmpty()) {
             closePortal(name);
             isUnnamedPortalCounted = retainStatement(name, portal.statement(), portal.parameterBytes());

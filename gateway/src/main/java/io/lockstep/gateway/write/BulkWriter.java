@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.BatchTransaction;
-import io.lockstep.gateway.session.PartialCommits;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ParameterBatch;
 import io.lockstep.protocol.shard.ShardPlan;
@@ -206,7 +206,7 @@ final class BulkWriter {
     }
 
     private LoopFuture<Void> replan(long staleVersion) {
-        return session.transaction()
+        return session.schema()
                 .tableLocks()
                 .awaitWritableCatalog(staleVersion, write)
                 .thenAccept(catalog -> {

@@ -7,7 +7,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.PreparedQuery;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.async.LoopFuture;
@@ -110,7 +110,8 @@ public final class PreparedWrite implements ShardCall.Replanner {
                         session, encodeShardKey(new StatementContext(session, allParameters)), allParameters));
         // A refusal must precede the commit of the transaction's other keys.
         return mayChangeImmutableKey && session.settings().isPerKey()
-                ? queued.thenCompose(outcome -> session.transaction().flush().thenApply(_ -> outcome))
+                ? queued.thenCompose(
+                        outcome -> session.coordinator().rows().flush().thenApply(_ -> outcome))
                 : queued;
     }
 

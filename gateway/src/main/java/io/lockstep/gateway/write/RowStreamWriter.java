@@ -5,8 +5,8 @@ import io.lockstep.gateway.query.RowSources;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.TuningConfig;
@@ -77,7 +77,7 @@ final class RowStreamWriter {
         this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
         this.allowsBulk = session.settings().isPerKey() && !write.returnsRows();
         TuningConfig tuning = session.lane().resources().tuning();
-        this.maxBufferedRows = allowsBulk && !session.transaction().isInBlock()
+        this.maxBufferedRows = allowsBulk && !session.coordinator().isInBlock()
                 ? tuning.autocommitBufferRows()
                 : tuning.blockBufferRows();
     }
@@ -114,7 +114,7 @@ final class RowStreamWriter {
                     : startBulkWrite().thenCompose(_ -> finish());
         }
         return bulk.finish().thenCompose(_ -> session.token().awaitVisibility()).thenApply(_ -> {
-            session.transaction().recordEarlyCommit();
+            session.coordinator().recordEarlyRowCommit();
             return new WriteOutcome(List.of(), bulk.committedRowCount());
         });
     }
@@ -159,7 +159,7 @@ final class RowStreamWriter {
             return startBulkWrite();
         }
         enqueueBuffer(false);
-        return session.transaction().flush();
+        return session.coordinator().rows().flush();
     }
 
     private boolean canStartBulkWrite() {
@@ -169,7 +169,7 @@ final class RowStreamWriter {
     private boolean fitsOneTransaction() {
         Map<ByteKey, Long> bytesByKey = new HashMap<>();
         int maxKeyCount = MAX_TRANSACTION_KEY_COUNT
-                - session.transaction().getLockedKeys().size();
+                - session.coordinator().rows().getLockedKeys().size();
         return buffer.stream()
                 .allMatch(row -> bytesByKey.merge(row.shardKey, ShardStatement.estimateBytes(row.values), Long::sum)
                                 <= MAX_TRANSACTION_BYTES_PER_KEY
@@ -181,10 +181,11 @@ final class RowStreamWriter {
         Transaction transaction = session.transaction();
         transaction.isolation().checkSecondKey();
         session.recordProgress();
-        return transaction
+        return session.coordinator()
                 .commitWritesEarly()
                 .thenCompose(_ -> finishInTransaction())
-                .thenCompose(outcome -> transaction.commitWritesEarly().thenApply(_ -> outcome));
+                .thenCompose(
+                        outcome -> session.coordinator().commitWritesEarly().thenApply(_ -> outcome));
     }
 
     private LoopFuture<Void> startBulkWrite() {
@@ -200,7 +201,7 @@ final class RowStreamWriter {
         BulkWriter bulk = new BulkWriter(session, write, parameters, keepsKeysWhole ? BUFFER_BYTES : 0);
         bulkWriter = bulk;
         // The batches would otherwise wait for the transaction's own locks.
-        return session.transaction()
+        return session.coordinator()
                 .commitWritesEarly()
                 .thenCompose(_ -> session.token().awaitCoverage(false))
                 .thenCompose(_ -> Futures.forEach(buffer, row -> bulk.addRow(row.shardKey.bytes(), row.values)))
@@ -215,7 +216,7 @@ final class RowStreamWriter {
         WriteOutcome outcome = new WriteOutcome(calls, 0);
         // The keys commit separately, so a refusal by one shard must precede all commits.
         return session.settings().isPerKey() && (write.mayChangeImmutableKey() || keepsKeysWhole)
-                ? session.transaction().flush().thenApply(_ -> outcome)
+                ? session.coordinator().rows().flush().thenApply(_ -> outcome)
                 : LoopFuture.completedFuture(outcome);
     }
 

@@ -2,8 +2,8 @@ package io.lockstep.gateway.write;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.ShardCall;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
@@ -61,19 +61,22 @@ final class ShardKeyUpdate {
         List<ShardCall> insertCalls = new ArrayList<>();
         session.recordProgress();
         transaction.enqueue(sourceKey, deleteCall);
-        return transaction
+        return session.coordinator()
+                .rows()
                 .flush()
                 .thenCompose(_ -> Futures.forEach(deleteCall.getResult().decodeRows(), row -> {
                     Object[] insertParameters = insert.extendParameters(parameters, row);
                     return insert.computeShardKey(session, insertParameters).thenCompose(destinationKey -> {
                         insertCalls.add(insert.createCall(insertParameters));
                         transaction.enqueue(destinationKey, insertCalls.getLast());
-                        transaction.recordRowMove(sourceKey, destinationKey);
-                        return transaction.isQueueFull() ? transaction.flush() : LoopFuture.DONE;
+                        session.coordinator().rows().recordRowMove(sourceKey, destinationKey);
+                        return session.coordinator().rows().isQueueFull()
+                                ? session.coordinator().rows().flush()
+                                : LoopFuture.DONE;
                     });
                 }))
                 // A constraint violation must fail the statement before any key commits.
-                .thenCompose(_ -> transaction.flush())
+                .thenCompose(_ -> session.coordinator().rows().flush())
                 .thenApply(_ -> new WriteOutcome(insertCalls, 0));
     }
 

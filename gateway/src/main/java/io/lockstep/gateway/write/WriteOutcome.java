@@ -1,6 +1,6 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.gateway.session.ShardCall;
+import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;

@@ -164,6 +164,7 @@ public final class ShardTransaction {
         // An error with a log index, such as a duplicate key, was derived from the locked rows.
         lockAcquired |= result.error() == null || (result.index() > 0 && !result.isStalePlan());
         if (request.mode == Mode.COMMIT && result.error() == null) {
+            request.shardKeys = List.of();
             finish();
         } else if (finished) {
             // The first rollback may have reached the leader before this request started the transaction.

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.transaction;
 
 import com.google.common.collect.ImmutableSet;
 import io.lockstep.gateway.async.Futures;

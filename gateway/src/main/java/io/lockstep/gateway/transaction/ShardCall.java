@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.transaction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -84,15 +84,13 @@ public final class ShardCall {
     }
 
     /** Plans {@code writes} under a later schema version, once for each statement. */
-    static LoopFuture<Void> replanAll(Session session, List<ShardCall> writes) {
+    static LoopFuture<Void> replanAll(TransactionContext context, List<ShardCall> writes) {
         ImmutableListMultimap<Replanner, ShardCall> callsByStatement =
                 Multimaps.index(writes, call -> requireNonNull(call.replanner));
         long staleVersion = writes.getFirst().getCatalogVersion();
         return Futures.forEach(
                 callsByStatement.keySet(),
-                write -> session.transaction()
-                        .tableLocks()
-                        .awaitWritableCatalog(staleVersion, write)
+                write -> context.awaitWritableCatalog(staleVersion, write)
                         .thenApply(write::replan)
                         .thenAccept(plan -> callsByStatement
                                 .get(write)

@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.transaction;
 
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
@@ -13,7 +13,7 @@ final class SavepointStack {
     /** Each savepoint stores a position for each locked key. */
     private static final int MAX_POSITION_COUNT = 1_000_000;
 
-    record Savepoint(String name, SessionParameters.State parameters, int[] writes, int schemaChangeCount) {}
+    record Savepoint(String name, int[] statementCounts, Runnable restoreSession) {}
 
     private final List<Savepoint> savepoints = new ArrayList<>(0);
 

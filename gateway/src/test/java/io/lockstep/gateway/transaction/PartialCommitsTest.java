@@ -1,4 +1,4 @@
-package io.lockstep.gateway.session;
+package io.lockstep.gateway.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,103 @@
+package io.lockstep.gateway.transaction;
+
+import com.google.common.collect.Lists;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.ShardStatement;
+import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.protocol.shard.StatementOptions;
+import io.lockstep.protocol.shard.StatementResult;
+import io.lockstep.sql.SqlError;
+import io.lockstep.storage.ByteKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a transaction under one shard key value: its transaction on the shard, and its unanswered statements. */
+final class KeyTransaction {
+    enum Phase {
+        /** No request has succeeded yet. */
+        UNLOCKED,
+        LOCKED,
+        COMMITTED
+    }
+
+    /** The part that the key has in an UPDATE of the shard key. */
+    enum MoveRole {
+        NONE,
+        SOURCE,
+        DESTINATION
+    }
+
+    private static final int NO_WRITE = Integer.MAX_VALUE;
+
+    final ShardTransaction shardTransaction;
+    final List<ShardCall> queuedCalls = new ArrayList<>(2);
+    Phase phase = Phase.UNLOCKED;
+    MoveRole moveRole = MoveRole.NONE;
+    boolean hasWrites;
+
+    /** The failure of the last request. */
+    @Nullable
+    SqlError error;
+
+    private final List<ShardStatement> queuedStatements = Lists.transform(queuedCalls, ShardCall::statement);
+    private final Consumer<ShardResult> resultCallback;
+
+    /** The index of the first write among the statements in effect. */
+    private int firstWriteIndex = NO_WRITE;
+
+    KeyTransaction(ShardTransaction shardTransaction, BiConsumer<KeyTransaction, ShardResult> onResult) {
+        this.shardTransaction = shardTransaction;
+        this.resultCallback = result -> onResult.accept(this, result);
+    }
+
+    /** Reuses this object for a later transaction. */
+    void restart(ByteKey shardKey) {
+        shardTransaction.restart(List.of(shardKey.bytes()));
+        phase = Phase.UNLOCKED;
+        moveRole = MoveRole.NONE;
+        rollBackTo(0);
+    }
+
+    void sendRequest(boolean commits, StatementOptions options) {
+        if (commits) {
+            shardTransaction.commit(queuedStatements, options, resultCallback);
+        } else {
+            shardTransaction.execute(queuedStatements, options, resultCallback);
+        }
+    }
+
+    /** Passes {@code result} to the calls that have succeeded. The others stay queued. */
+    void recordResult(ShardResult result, boolean commits) {
+        List<StatementResult> statements = result.statements();
+        int firstIndex = shardTransaction.statementCount() - statements.size();
+        for (int index = 0; index < statements.size(); index++) {
+            ShardCall call = queuedCalls.get(index);
+            if (call.isWrite()) {
+                firstWriteIndex = Math.min(firstWriteIndex, firstIndex + index);
+            }
+            call.setResult(statements.get(index));
+        }
+        queuedCalls.subList(0, statements.size()).clear();
+        error = result.error();
+        if (error == null) {
+            phase = commits ? Phase.COMMITTED : Phase.LOCKED;
+        }
+    }
+
+    void rollBackTo(int keptStatementCount) {
+        shardTransaction.rollbackTo(keptStatementCount);
+        if (firstWriteIndex >= keptStatementCount) {
+            firstWriteIndex = NO_WRITE;
+            hasWrites = false;
+        }
+        queuedCalls.clear();
+        error = null;
+    }
+
+    long getFirstQueuePosition() {
+        return queuedCalls.isEmpty() ? Long.MAX_VALUE : queuedCalls.getFirst().queuePosition();
+    }
+}

@@ -1,0 +1,348 @@
+package io.lockstep.gateway.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.WritePacer;
+import io.lockstep.gateway.transaction.KeyTransaction.MoveRole;
+import io.lockstep.gateway.transaction.KeyTransaction.Phase;
+import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.protocol.shard.ShardClient;
+import io.lockstep.protocol.shard.ShardTransaction;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.storage.ByteKey;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard key values that a transaction locks, with the statements that have not been sent yet. Statements are sent
+ * as late as possible, so that a pipelined transaction reaches its shard as one request. There is more than one key
+ * only under {@code per_key} atomicity.
+ */
+public final class RowParticipant implements Participant {
+    private static final int MAX_KEY_COUNT = 10_000;
+    private static final int MAX_CONCURRENT_REQUESTS = 256;
+    private static final int FULL_CALL_COUNT = 1024;
+    private static final long FULL_BYTES = 1 << 20;
+
+    /** Up to this many keys are locked one after another, so that applications can avoid deadlocks by their order. */
+    private static final int MAX_ORDERED_KEY_COUNT = 64;
+
+    /** After more additions, an idle session must not keep the collections that they have grown. */
+    private static final int MAX_REUSABLE_ADDITION_COUNT = 32;
+
+    private final TransactionContext context;
+    private final ShardClient shards;
+    private final WritePacer pacer;
+    private final RequestRound round;
+
+    /** In the order of their first use, which is also the order of {@link #keysByValue}. */
+    private final List<KeyTransaction> keys = new ArrayList<>(1);
+
+    private final Map<ByteKey, KeyTransaction> keysByValue = new Object2ObjectLinkedOpenHashMap<>(1);
+    private final IntSet usedTableIds = new IntArraySet(4);
+    private @Nullable KeyTransaction spareKey;
+    private long additionCount;
+    private int unsentCallCount;
+    private long unsentBytes;
+    private long totalBytes;
+    private boolean isPrepared;
+    private boolean locksInKeyOrder;
+
+    RowParticipant(TransactionContext context, ShardClient shards, WritePacer pacer) {
+        this.context = context;
+        this.shards = shards;
+        this.pacer = pacer;
+        this.round = new RequestRound(context, () -> context.reportLockWait(this));
+    }
+
+    @Override
+    public boolean isActive() {
+        return additionCount > 0;
+    }
+
+    public Set<ByteKey> getLockedKeys() {
+        return keysByValue.keySet();
+    }
+
+    public IntSet getUsedTableIds() {
+        return usedTableIds;
+    }
+
+    public Stream<LockId> streamHeldLocks() {
+        return keys.stream()
+                .map(key -> key.shardTransaction)
+                .filter(ShardTransaction::isOpen)
+                .map(ShardTransaction::getLockId);
+    }
+
+    /** Returns the locks that this transaction holds under any of {@code shardKeys}. */
+    public List<LockId> listLocks(List<byte[]> shardKeys) {
+        return keys.isEmpty()
+                ? List.of()
+                : shardKeys.stream()
+                        .map(value -> keysByValue.get(new ByteKey(value)))
+                        .filter(Objects::nonNull)
+                        .map(key -> key.shardTransaction.getLockId())
+                        .toList();
+    }
+
+    public Stream<LockId> streamAwaitedLocks() {
+        return keys.stream().flatMap(key -> key.shardTransaction.listBlockers().stream());
+    }
+
+    /** Returns whether this transaction may be chosen as the victim of a deadlock. */
+    public boolean canBeDeadlockVictim() {
+        return !locksInKeyOrder && streamHeldLocks().findAny().isPresent();
+    }
+
+    /** Adds {@code shardKey}, and queues {@code call}, if present, until the next {@link #flush} or {@link #commit}. */
+    public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
+        KeyTransaction key = keysByValue.get(shardKey);
+        if (key == null) {
+            key = beginKeyTransaction(shardKey);
+            keys.add(key);
+            keysByValue.put(shardKey, key);
+        }
+        additionCount++;
+        if (call != null) {
+            call.setQueuePosition(additionCount);
+            key.queuedCalls.add(call);
+            key.hasWrites |= call.isWrite();
+            usedTableIds.add(call.statement().plan().tableId());
+            unsentCallCount++;
+            long callBytes = call.estimateBytes();
+            unsentBytes += callBytes;
+            totalBytes += callBytes;
+        }
+    }
+
+    /** Makes {@code sourceKey} commit only after {@code destinationKey} has. Both keys must have been enqueued. */
+    public void recordRowMove(ByteKey sourceKey, ByteKey destinationKey) {
+        if (sourceKey.equals(destinationKey)) {
+            return;
+        }
+        KeyTransaction source = requireNonNull(keysByValue.get(sourceKey));
+        KeyTransaction destination = requireNonNull(keysByValue.get(destinationKey));
+        if (source.moveRole == MoveRole.DESTINATION || destination.moveRole == MoveRole.SOURCE) {
+            throw new SqlException(
+                            SqlState.INVALID_TRANSACTION_STATE,
+                            "a transaction cannot move rows both to and from one shard key value")
+                    .withHint("Run each UPDATE of the shard key in its own transaction.");
+        }
+        source.moveRole = MoveRole.SOURCE;
+        destination.moveRole = MoveRole.DESTINATION;
+    }
+
+    public boolean isQueueFull() {
+        return unsentCallCount >= FULL_CALL_COUNT || unsentBytes >= FULL_BYTES;
+    }
+
+    /** Takes the missing locks and runs the queued statements, without committing. */
+    public LoopFuture<Void> flush() {
+        return isActive()
+                ? runStatements(keys.stream()
+                        .filter(key -> key.phase == Phase.UNLOCKED || !key.queuedCalls.isEmpty())
+                        .toList())
+                : LoopFuture.DONE;
+    }
+
+    /** Sends {@code request}, which runs no statement, for each key. Requires a flush. */
+    public LoopFuture<Void> forEachShardTransaction(Function<ShardTransaction, LoopFuture<Void>> request) {
+        Iterator<KeyTransaction> queue = List.copyOf(keys).iterator();
+        return LoopFuture.allOf(IntStream.range(0, Math.min(keys.size(), MAX_CONCURRENT_REQUESTS))
+                .mapToObj(_ -> Futures.repeatWhile(queue::hasNext, () -> request.apply(queue.next().shardTransaction)))
+                .toList());
+    }
+
+    /** Runs the remaining statements, waits for admission, and confirms that every key is open and can commit. */
+    @Override
+    public LoopFuture<Void> prepare() {
+        return flush().thenCompose(_ -> awaitAdmission(TransactionContext.NO_SHARD))
+                .thenCompose(_ -> runStatements(keys))
+                .thenRun(() -> isPrepared = true);
+    }
+
+    /**
+     * Commits each key. One key needs no {@link #prepare}. Nor do several of which none is locked: each then takes only
+     * one request, and the failure of its statements does not stop the others.
+     */
+    @Override
+    public LoopFuture<Void> commit() {
+        if (keys.isEmpty()) {
+            return LoopFuture.DONE;
+        }
+        if (isPrepared) {
+            return commitPrepared(keys);
+        }
+        KeyTransaction first = keys.getFirst();
+        if (keys.size() > 1 && first.phase != Phase.UNLOCKED) {
+            return prepare().thenCompose(_ -> commitPrepared(keys));
+        }
+        LoopFuture<Void> admission = keys.size() > 1
+                ? awaitAdmission(TransactionContext.NO_SHARD)
+                : first.hasWrites ? awaitAdmission(first.shardTransaction.shardId()) : LoopFuture.DONE;
+        return admission.hasSucceeded() ? sendCommits(keys) : admission.thenCompose(_ -> sendCommits(keys));
+    }
+
+    @Override
+    public LoopFuture<Void> abort() {
+        rollBackTo(new int[0], false);
+        return LoopFuture.DONE;
+    }
+
+    /** Returns whether there are several keys, and the transaction has not locked any of them. */
+    boolean canLockInKeyOrder() {
+        return keys.size() > 1 && keys.getFirst().phase == Phase.UNLOCKED;
+    }
+
+    /** Prepares a transaction that knows all its keys. Such transactions cannot deadlock among themselves. */
+    LoopFuture<Void> prepareInKeyOrder() {
+        locksInKeyOrder = true;
+        return runStatements(List.copyOf(new TreeMap<>(keysByValue).values())).thenCompose(_ -> prepare());
+    }
+
+    /** Returns whether a write has failed or not run, so that the client gets an error for it and not for its COMMIT. */
+    boolean hasUnfinishedWrite() {
+        return keys.stream().flatMap(key -> key.queuedCalls.stream()).anyMatch(ShardCall::isWrite);
+    }
+
+    boolean mayHaveCommitted() {
+        return round.hasUnknownOutcome() || keys.stream().anyMatch(key -> key.phase == Phase.COMMITTED);
+    }
+
+    /** Returns whether a key is only locked, as by FOR UPDATE. */
+    boolean hasKeyWithoutWrites() {
+        return keys.stream().anyMatch(key -> !key.hasWrites);
+    }
+
+    /** Commits the keys with writes, keeps the others locked, and returns whether any key has committed. */
+    LoopFuture<Boolean> commitWrittenKeys() {
+        List<KeyTransaction> written =
+                keys.stream().filter(key -> key.hasWrites).toList();
+        return prepare().thenCompose(_ -> commitPrepared(written)).thenApply(_ -> {
+            isPrepared = false;
+            totalBytes = 0;
+            removeKeys(key -> key.hasWrites);
+            return !written.isEmpty();
+        });
+    }
+
+    /** Returns the number of statements in effect under each key. Requires a flush. */
+    int[] createSavepoint() {
+        return keys.stream()
+                .mapToInt(key -> key.shardTransaction.statementCount())
+                .toArray();
+    }
+
+    /**
+     * Undoes what followed {@code savepoint}.
+     *
+     * @param keepsLocks whether the keys that were locked after {@code savepoint} stay locked
+     */
+    void rollBackTo(int[] savepoint, boolean keepsLocks) {
+        Set<KeyTransaction> released = new HashSet<>();
+        for (int index = 0; index < keys.size(); index++) {
+            KeyTransaction key = keys.get(index);
+            if (index < savepoint.length) {
+                key.rollBackTo(savepoint[index]);
+            } else if (keepsLocks && key.shardTransaction.holdsLock()) {
+                key.rollBackTo(0);
+                key.phase = Phase.LOCKED;
+            } else {
+                key.shardTransaction.rollback();
+                released.add(key);
+            }
+        }
+        removeKeys(released::contains);
+        round.clearFailure();
+        unsentCallCount = 0;
+        unsentBytes = 0;
+    }
+
+    /** Returns the participant for the session's next writes, after a commit or an abort. It is usually this one. */
+    RowParticipant recycle() {
+        if (additionCount > MAX_REUSABLE_ADDITION_COUNT || round.isRunning()) {
+            return new RowParticipant(context, shards, pacer);
+        }
+        if (!keys.isEmpty()) {
+            spareKey = keys.getFirst();
+            keys.clear();
+            keysByValue.clear();
+        }
+        usedTableIds.clear();
+        additionCount = 0;
+        totalBytes = 0;
+        isPrepared = false;
+        locksInKeyOrder = false;
+        return this;
+    }
+
+    private KeyTransaction beginKeyTransaction(ByteKey shardKey) {
+        if (keys.size() == MAX_KEY_COUNT) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a transaction can lock at most " + MAX_KEY_COUNT + " shard key values");
+        }
+        KeyTransaction key = spareKey;
+        if (key == null) {
+            return new KeyTransaction(shards.begin(List.of(shardKey.bytes()), round), round::onResult);
+        }
+        spareKey = null;
+        key.restart(shardKey);
+        return key;
+    }
+
+    private void removeKeys(Predicate<KeyTransaction> isRemoved) {
+        keys.removeIf(isRemoved);
+        keysByValue.values().removeIf(isRemoved);
+    }
+
+    private LoopFuture<Void> awaitAdmission(int shardId) {
+        LoopFuture<Void> pacing = pacer.admit(usedTableIds, totalBytes);
+        if (pacing.hasSucceeded()) {
+            return context.awaitCausalDependencies(shardId);
+        }
+        return context.cancellation()
+                .awaitCompletion(pacing)
+                .thenCompose(_ -> pacing)
+                .thenCompose(_ -> context.awaitCausalDependencies(shardId));
+    }
+
+    private LoopFuture<Void> runStatements(List<KeyTransaction> targets) {
+        boolean isOrdered = locksInKeyOrder
+                || (targets.size() <= MAX_ORDERED_KEY_COUNT
+                        && targets.stream().anyMatch(key -> key.phase == Phase.UNLOCKED));
+        return startRound(targets, false, isOrdered ? 1 : MAX_CONCURRENT_REQUESTS);
+    }
+
+    private LoopFuture<Void> commitPrepared(List<KeyTransaction> targets) {
+        return Futures.call(() -> context.cancellation().runUninterruptibly(() -> sendCommits(targets)));
+    }
+
+    private LoopFuture<Void> sendCommits(List<KeyTransaction> targets) {
+        return startRound(targets, true, MAX_CONCURRENT_REQUESTS);
+    }
+
+    private LoopFuture<Void> startRound(List<KeyTransaction> targets, boolean commits, int maxConcurrency) {
+        unsentCallCount = 0;
+        unsentBytes = 0;
+        return round.start(targets, commits, maxConcurrency);
+    }
+}

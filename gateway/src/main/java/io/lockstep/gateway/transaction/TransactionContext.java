@@ -1,0 +1,45 @@
+package io.lockstep.gateway.transaction;
+
+import io.lockstep.gateway.async.Cancellation;
+import io.lockstep.protocol.shard.ShardResult;
+import io.lockstep.protocol.shard.StatementOptions;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.sql.catalog.Catalog;
+
+/** What a {@link TransactionCoordinator} needs from the session for which it runs transactions. */
+public interface TransactionContext {
+    int NO_SHARD = -1;
+
+    Cancellation cancellation();
+
+    StatementOptions createStatementOptions();
+
+    /** Returns whether {@code lockstep.atomicity} lets each shard key value commit separately. */
+    boolean isPerKey();
+
+    /** Adds the position that {@code result} wrote or observed to the causal dependencies. */
+    void recordResult(ShardResult result);
+
+    /** Waits until a write to {@code shardId}, or to any shard for {@link #NO_SHARD}, cannot precede what the session has seen. */
+    LoopFuture<Void> awaitCausalDependencies(int shardId);
+
+    /** Waits until a cut covers the committed writes. Never fails. */
+    LoopFuture<Void> awaitVisibility();
+
+    /** Returns a catalog after {@code staleVersion} in which no other transaction locks the table of {@code write}. */
+    LoopFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write);
+
+    /** Reports the current lock wait of {@code rows} to deadlock detection, until the result is cancelled. */
+    Cancellable reportLockWait(RowParticipant rows);
+
+    /** Counts the results of some shard key values while those of others are awaited. Throws 53200 if they do not fit. */
+    void reserveResultMemory(long byteCount);
+
+    void releaseResultMemory(long byteCount);
+
+    void sendWarning(String sqlState, String message);
+
+    /** Releases what the session holds for the transaction that has just ended. Never fails. */
+    LoopFuture<Void> finishTransaction(boolean isCommitted);
+}
