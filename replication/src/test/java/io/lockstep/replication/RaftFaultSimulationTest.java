@@ -33,7 +33,8 @@ class RaftFaultSimulationTest {
         cluster.restartWithEmptyDisk(2);
         AtomicBoolean injected = new AtomicBoolean();
         cluster.simulation.network().setInterceptor((_, _, message) -> {
-            if (((RaftBatch) message).messages().getFirst() instanceof SnapshotRequest request
+            if (message instanceof RaftBatch batch
+                    && batch.messages().getFirst() instanceof SnapshotRequest request
                     && request.chunkIndex() == 1
                     && !injected.getAndSet(true)) {
                 // Two delayed first requests: one of an older transfer, then a duplicate of this transfer's.

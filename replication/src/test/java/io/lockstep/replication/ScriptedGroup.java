@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.lockstep.replication.raft.EntryChannel;
 import io.lockstep.replication.raft.Leader;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.ElectionKind;
@@ -242,6 +243,15 @@ final class ScriptedGroup {
             inTransit.add(new Envelope(nodeId, destinationId, message));
         }
 
+        /** Scripts schedule the messages of one group, so every entry travels in an append. */
+        @Override
+        public EntryChannel getEntryChannel(int destinationId) {
+            return (_, _, _) -> false;
+        }
+
+        @Override
+        public void onFollowerResponded() {}
+
         @Override
         public void onLeadershipEnded() {}
 
@@ -257,6 +267,11 @@ final class ScriptedGroup {
 
         @Override
         public boolean isStateUsable() {
+            return true;
+        }
+
+        @Override
+        public boolean canApply() {
             return true;
         }
 

@@ -11,6 +11,7 @@ import io.lockstep.replication.Membership;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicatedGroup.ReadIndexCallback;
 import io.lockstep.replication.StateMachine;
+import io.lockstep.replication.raft.EntryChannel;
 import io.lockstep.replication.raft.Leader;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
@@ -121,6 +122,10 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         markChanged();
     }
 
+    boolean tryAppendNext(int senderId, EntryView entry) {
+        return replica.tryAppendNext(senderId, entry);
+    }
+
     void processChanges() {
         changed = false;
         if (closed) {
@@ -131,7 +136,11 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         if (leader != null) {
             leader.advanceCommitIndex();
         }
-        applier.applyUpTo(Math.min(state.commitIndex(), log.durableIndex()));
+        long durableIndex = log.durableIndex();
+        if (durableIndex < state.commitIndex()) {
+            log.notifyWhenDurable();
+        }
+        applier.applyUpTo(Math.min(state.commitIndex(), durableIndex));
         long appliedIndex = applier.appliedIndex();
         caughtUp = isStateUsable() && (caughtUp || (replica.isCaughtUp(appliedIndex) && areLostNodesRemoved()));
         if (!closed && leader != null) {
@@ -310,6 +319,16 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public EntryChannel getEntryChannel(int nodeId) {
+        return host.getEntryChannel(nodeId, log.groupId());
+    }
+
+    @Override
+    public void onFollowerResponded() {
+        markChanged();
+    }
+
+    @Override
     public void onLeadershipEnded() {
         if (leading) {
             leading = false;
@@ -329,9 +348,13 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
     }
 
     @Override
+    public boolean canApply() {
+        return stateMachine.canApply();
+    }
+
+    @Override
     public boolean hasApplyBacklog() {
-        return !stateMachine.canApply()
-                || state.commitIndex() - applier.appliedIndex() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
+        return !canApply() || state.commitIndex() - applier.appliedIndex() > MAX_UNAPPLIED_ENTRIES_OF_SUCCESSOR;
     }
 
     @Override

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** Collects the messages of all groups into one {@link RaftBatch} per peer host. */
+/** Collects the output of all groups into one {@link EntryBatch} and one {@link RaftBatch} per peer host. */
 final class Outbox {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -21,6 +21,8 @@ final class Outbox {
     private final PeerLanes peerLanes;
     private final LongSupplier round;
     private final Map<Address, PendingBatch> batches = new LinkedHashMap<>();
+    private final Map<Address, EntryBatcher> batchers = new LinkedHashMap<>();
+    private final List<EntryBatcher> unflushedBatchers = new ArrayList<>();
 
     private static final class PendingBatch {
         final List<RaftMessage> messages = new ArrayList<>();
@@ -33,11 +35,24 @@ final class Outbox {
         this.round = round;
     }
 
+    EntryBatcher getBatcher(int nodeId, int groupId) {
+        return batchers.computeIfAbsent(
+                getPeer(nodeId, groupId), peer -> new EntryBatcher(endpoint, peer, round, unflushedBatchers::add));
+    }
+
+    void onAcknowledgement(Address peer, EntryBatch.Acknowledgement acknowledgement) {
+        EntryBatcher batcher = batchers.get(peer);
+        if (batcher != null) {
+            batcher.onAcknowledgement(acknowledgement);
+        }
+    }
+
+    void tick() {
+        batchers.values().forEach(EntryBatcher::tick);
+    }
+
     void add(int nodeId, RaftMessage message) {
-        Address peer = new Address(
-                nodeId,
-                peerLanes.getLane(nodeId, message.groupId()),
-                endpoint.address().endpointId());
+        Address peer = getPeer(nodeId, message.groupId());
         long payloadBytes = switch (message) {
             case Append append -> sumPayloadBytes(append.entries());
             case CopyResponse response -> sumPayloadBytes(response.entries());
@@ -58,11 +73,24 @@ final class Outbox {
     }
 
     void flush() {
+        flushEntries();
         batches.forEach(this::sendBatch);
         batches.clear();
     }
 
+    private void flushEntries() {
+        unflushedBatchers.forEach(EntryBatcher::flush);
+        unflushedBatchers.clear();
+    }
+
+    private Address getPeer(int nodeId, int groupId) {
+        return new Address(
+                nodeId, peerLanes.getLane(nodeId, groupId), endpoint.address().endpointId());
+    }
+
     private void sendBatch(Address peer, PendingBatch batch) {
+        // A heartbeat names the last entry that was sent, so it must not overtake it.
+        flushEntries();
         endpoint.send(peer, new RaftBatch(batch.messages, round.getAsLong()));
     }
 

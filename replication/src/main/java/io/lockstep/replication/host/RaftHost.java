@@ -2,22 +2,28 @@ package io.lockstep.replication.host;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.StateMachine;
+import io.lockstep.replication.raft.EntryChannel;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.replication.raft.RaftMessage.RecoveryQuery;
 import io.lockstep.replication.raft.RaftTiming;
 import io.lockstep.replication.wal.WriteAheadLog;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.codec.ByteReader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -44,6 +50,7 @@ public final class RaftHost implements ReplicationHost {
     private final EventLoop loop;
     private final ReplicationOptions options;
     private final WriteAheadLog wal;
+    private final Endpoint endpoint;
     private final Outbox outbox;
     private final Int2ObjectMap<HostedGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<Integer, Long> voterTerms = new ConcurrentHashMap<>();
@@ -68,7 +75,8 @@ public final class RaftHost implements ReplicationHost {
         this.options = options;
         this.wal = WriteAheadLog.open(runtime, address.lane(), options);
         this.pacer = new RoundPacer(loop.nowNanos());
-        this.outbox = new Outbox(runtime.network().bind(address, this::onMessage), peerLanes, pacer::round);
+        this.endpoint = runtime.network().bind(address, this::onMessage);
+        this.outbox = new Outbox(endpoint, peerLanes, pacer::round);
     }
 
     /**
@@ -213,27 +221,63 @@ public final class RaftHost implements ReplicationHost {
         schedulePass();
     }
 
+    EntryChannel getEntryChannel(int destinationId, int groupId) {
+        return outbox.getBatcher(destinationId, groupId);
+    }
+
     void enqueueChangedGroup(HostedGroup group) {
         changedGroups.add(group);
         schedulePass();
     }
 
     private void onMessage(Address sender, Message message) {
-        if (message instanceof RaftBatch batch && !options.lostNodeIds().contains(sender.nodeId())) {
-            boolean hasEntries = false;
-            for (RaftMessage raftMessage : batch.messages()) {
-                hasEntries |= raftMessage instanceof RaftMessage.Append append
-                        && !append.entries().isEmpty();
-                HostedGroup group = groups.get(raftMessage.groupId());
-                if (group != null) {
-                    group.onMessage(sender.nodeId(), raftMessage);
-                } else if (raftMessage instanceof RecoveryQuery) {
-                    unansweredGroupIds.add(raftMessage.groupId());
-                }
+        if (options.lostNodeIds().contains(sender.nodeId())) {
+            return;
+        }
+        switch (message) {
+            case EntryBatch batch -> appendEntries(sender, batch);
+            case EntryBatch.Acknowledgement acknowledgement -> outbox.onAcknowledgement(sender, acknowledgement);
+            case RaftBatch batch -> dispatchMessages(sender, batch);
+            default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
+        }
+    }
+
+    /** The groups need no pass for these entries: they apply them once a heartbeat has brought the commit index. */
+    private void appendEntries(Address sender, EntryBatch batch) {
+        ByteReader input = new ByteReader(batch.entries());
+        EntryView entry = new EntryView();
+        IntList refusedOrdinals = new IntArrayList();
+        int entryCount = 0;
+        for (; input.hasRemaining(); entryCount++) {
+            HostedGroup group = groups.get(EntryBatch.readEntry(input, entry));
+            if (group == null || !group.tryAppendNext(sender.nodeId(), entry)) {
+                refusedOrdinals.add(entryCount);
             }
-            if (hasEntries) {
-                pacer.recordEntries(sender, batch.round(), loop.nowNanos());
+        }
+        var acknowledgement = new EntryBatch.Acknowledgement(batch.sequence(), refusedOrdinals.toIntArray());
+        if (refusedOrdinals.size() == entryCount) {
+            endpoint.send(sender, acknowledgement);
+        } else {
+            wal.runAfterNextSync(() -> endpoint.send(sender, acknowledgement));
+            pacer.recordEntries(sender, batch.round(), loop.nowNanos());
+            schedulePass();
+        }
+    }
+
+    private void dispatchMessages(Address sender, RaftBatch batch) {
+        boolean hasEntries = false;
+        for (RaftMessage message : batch.messages()) {
+            hasEntries |= message instanceof RaftMessage.Append append
+                    && !append.entries().isEmpty();
+            HostedGroup group = groups.get(message.groupId());
+            if (group != null) {
+                group.onMessage(sender.nodeId(), message);
+            } else if (message instanceof RecoveryQuery) {
+                unansweredGroupIds.add(message.groupId());
             }
+        }
+        if (hasEntries) {
+            pacer.recordEntries(sender, batch.round(), loop.nowNanos());
         }
     }
 
@@ -249,6 +293,7 @@ public final class RaftHost implements ReplicationHost {
                 .intStream()
                 .allMatch(groupId -> groups.get(groupId).isCaughtUp() || joiningGroupIds.contains(groupId));
         wal.tick();
+        outbox.tick();
         pacer.setInterval(intervals.computeNextInterval(wal.appendedEntryCount(), loop.cpuNanos()));
         schedulePass();
         loop.schedule(RaftTiming.TICK_NANOS, this::tick);

@@ -1,5 +1,6 @@
 package io.lockstep.replication.raft;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
@@ -84,6 +85,24 @@ final class Follower {
         if (respondNow) {
             sendAcknowledgement();
         }
+    }
+
+    /** A log that is verified up to its end is a prefix of the leader's, so the leader's next entry continues it. */
+    boolean tryAppendNext(int senderId, EntryView entry) {
+        if (senderId != leaderId
+                || entry.term() != state.term()
+                || entry.index() != verifiedIndex + 1
+                || verifiedIndex != log.lastIndex()
+                || !log.acceptsEntries()) {
+            return false;
+        }
+        if (electable && !state.listener.canApply()) {
+            // Only the response to an append can tell the leader not to transfer its leadership here.
+            return false;
+        }
+        log.append(entry);
+        verifiedIndex++;
+        return true;
     }
 
     void acknowledgeDurableEntries() {

@@ -2,6 +2,7 @@ package io.lockstep.replication.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.raft.RaftMessage.Append;
@@ -10,12 +11,14 @@ import io.lockstep.replication.raft.RaftMessage.AppendRejected;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's replication stream to one follower. It pipelines entries within a byte window. After a rejection it
- * probes with empty appends until it has found the end of the matching prefix.
+ * The leader's replication stream to one follower. A follower that keeps up gets its entries through the {@link
+ * EntryChannel} that all groups share. Otherwise they are pipelined in appends, within a byte window. After a rejection
+ * the leader probes with empty appends until it has found the end of the matching prefix.
  */
-final class FollowerProgress {
+final class FollowerProgress implements EntryChannel.Callback {
     static final int MAX_APPEND_BYTES = 128 << 10;
 
     /** Small, because all groups of a node share one connection to the follower. */
@@ -23,10 +26,17 @@ final class FollowerProgress {
 
     private static final int ENTRY_OVERHEAD_BYTES = 16;
 
+    /** The channel carries no commit index. A heartbeat after this many bytes bounds what a follower applies at once. */
+    private static final int MAX_BYTES_WITHOUT_COMMIT_INDEX = 32 << 10;
+
     private final ReplicaState state;
     private final RaftLog log;
     private final int nodeId;
     private final Queue<InFlightAppend> inFlightAppends = new ArrayDeque<>();
+    /** Null from a refusal until the next tick, so that appends handle whatever state the follower is in. */
+    private @Nullable EntryChannel channel;
+
+    private int bytesWithoutCommitIndex;
     private long inFlightBytes;
     private long nextIndex;
 
@@ -42,6 +52,7 @@ final class FollowerProgress {
     private boolean probing;
     private boolean reading;
     private boolean electable;
+    private boolean transferTarget;
     private boolean closed;
 
     private record InFlightAppend(long lastIndex, long byteCount) {}
@@ -50,6 +61,7 @@ final class FollowerProgress {
         this.state = state;
         this.log = state.log;
         this.nodeId = nodeId;
+        this.channel = state.listener.getEntryChannel(nodeId);
         this.nextIndex = log.lastIndex() + 1;
         this.commitIndexAtLastTick = state.commitIndex();
         this.caughtUpIndex = state.commitIndex();
@@ -82,9 +94,15 @@ final class FollowerProgress {
 
     void tick() {
         silentTicks++;
+        channel = state.listener.getEntryChannel(nodeId);
         heartbeatDue = true;
         caughtUpIndex = commitIndexAtLastTick;
         commitIndexAtLastTick = state.commitIndex();
+    }
+
+    /** The leader needs the acknowledgement of an entry that has already committed only from its successor. */
+    void setTransferTarget(boolean isTarget) {
+        transferTarget = isTarget;
     }
 
     void close() {
@@ -96,6 +114,9 @@ final class FollowerProgress {
         readRound = currentReadRound;
         if (nextIndex <= log.baseIndex()) {
             startProbing(log.baseIndex());
+        }
+        while (nextIndex <= throughIndex && trySendThroughChannel()) {
+            nextIndex++;
         }
         while (!probing && !reading && nextIndex <= throughIndex && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
             reading = true;
@@ -140,6 +161,43 @@ final class FollowerProgress {
         heartbeatDue |= rejectedIndex > log.baseIndex();
     }
 
+    @Override
+    public void onEntryDurable(long index) {
+        matchIndex = Math.max(matchIndex, index);
+        if (!closed && (index > state.commitIndex() || transferTarget)) {
+            state.listener.onFollowerResponded();
+        }
+    }
+
+    @Override
+    public void onEntryRefused(long index) {
+        if (!closed && !probing && index > matchIndex && index < nextIndex) {
+            channel = null;
+            startProbing(index - 1);
+            heartbeatDue = true;
+            state.listener.onFollowerResponded();
+        }
+    }
+
+    /** The channel must not overtake an append, and cannot name the term of the previous entry. */
+    private boolean trySendThroughChannel() {
+        if (channel == null
+                || probing
+                || reading
+                || inFlightBytes > 0
+                || !isResponsive()
+                || log.getTerm(nextIndex - 1) != state.term()) {
+            return false;
+        }
+        EntryView entry = new EntryView();
+        if (!log.tryViewEntry(nextIndex, entry) || !entry.isCommand() || !channel.trySend(state.groupId, entry, this)) {
+            return false;
+        }
+        bytesWithoutCommitIndex += entry.length();
+        heartbeatDue |= bytesWithoutCommitIndex >= MAX_BYTES_WITHOUT_COMMIT_INDEX;
+        return true;
+    }
+
     private void startProbing(long previousIndex) {
         probing = true;
         nextIndex = previousIndex + 1;
@@ -164,6 +222,7 @@ final class FollowerProgress {
 
     private void sendAppend(List<LogEntry> entries) {
         heartbeatDue = false;
+        bytesWithoutCommitIndex = 0;
         LogPosition previous = log.getPosition(nextIndex - 1);
         boolean atLogStart = previous.index() == log.baseIndex();
         state.send(

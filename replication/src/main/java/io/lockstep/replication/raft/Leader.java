@@ -25,6 +25,11 @@ public final class Leader {
     private final Map<Integer, FollowerProgress> followers = new TreeMap<>();
     private final Map<Integer, Barrier> barriers = new HashMap<>();
     private final MembershipPlanner membershipPlanner;
+    // Every round visits these.
+    private FollowerProgress[] allFollowers = {};
+    private FollowerProgress[] votingFollowers = {};
+    private boolean isVoter;
+
     private @Nullable FollowerProgress transferTarget;
     private int transferTicks;
     private long noOpIndex;
@@ -103,7 +108,8 @@ public final class Leader {
     /** Raft thesis, section 3.10: stops proposing, and tells the target to campaign once it has the whole log. */
     public void transferLeadership(int nodeId) {
         if (canTransferTo(nodeId)) {
-            transferTarget = followers.get(nodeId);
+            transferTarget = requireNonNull(followers.get(nodeId));
+            transferTarget.setTransferTarget(true);
             transferTicks = 0;
             state.listener.onLeadershipEnded();
         }
@@ -136,7 +142,7 @@ public final class Leader {
             readRoundRequested = false;
             readRound++;
         }
-        for (FollowerProgress follower : followers.values()) {
+        for (FollowerProgress follower : allFollowers) {
             follower.sendAppends(Math.min(throughIndex, log.lastIndex()), readRound);
         }
         if (transferTarget != null && transferTarget.matchIndex() == log.lastIndex()) {
@@ -153,6 +159,7 @@ public final class Leader {
         } else if (transferTarget == null) {
             changeMembership();
         } else if (++transferTicks > RaftTiming.TRANSFER_TICKS) {
+            transferTarget.setTransferTarget(false);
             transferTarget = null;
             noOpIndex = appendNoOp(null).index();
         }
@@ -232,17 +239,30 @@ public final class Leader {
                 followers.computeIfAbsent(nodeId, _ -> new FollowerProgress(state, nodeId));
             }
         }
+        allFollowers = followers.values().toArray(FollowerProgress[]::new);
+        votingFollowers = Arrays.stream(allFollowers)
+                .filter(follower -> state.voters().contains(follower.nodeId()))
+                .toArray(FollowerProgress[]::new);
+        isVoter = state.isVoter();
     }
 
     /** Returns the highest value that a majority of the voters has reached. */
     private long computeQuorumValue(long ownValue, ToLongFunction<FollowerProgress> getValue) {
-        List<Integer> voters = state.voters();
-        long[] values = new long[voters.size()];
-        for (int i = 0; i < values.length; i++) {
-            Integer voter = voters.get(i);
-            values[i] = voter == state.nodeId ? ownValue : getValue.applyAsLong(requireNonNull(followers.get(voter)));
+        long quorumValue = isVoter && isReachedByQuorum(ownValue, ownValue, getValue) ? ownValue : Long.MIN_VALUE;
+        for (FollowerProgress follower : votingFollowers) {
+            long value = getValue.applyAsLong(follower);
+            if (value > quorumValue && isReachedByQuorum(value, ownValue, getValue)) {
+                quorumValue = value;
+            }
         }
-        Arrays.sort(values);
-        return values[(values.length - 1) / 2];
+        return quorumValue;
+    }
+
+    private boolean isReachedByQuorum(long value, long ownValue, ToLongFunction<FollowerProgress> getValue) {
+        int count = isVoter && ownValue >= value ? 1 : 0;
+        for (FollowerProgress follower : votingFollowers) {
+            count += getValue.applyAsLong(follower) >= value ? 1 : 0;
+        }
+        return count > (votingFollowers.length + (isVoter ? 1 : 0)) / 2;
     }
 }

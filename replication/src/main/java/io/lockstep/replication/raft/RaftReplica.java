@@ -2,6 +2,7 @@ package io.lockstep.replication.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.raft.RaftMessage.Append;
@@ -126,6 +127,14 @@ public final class RaftReplica {
             follower.forgetVerifiedPrefix();
         }
         state.advanceCommitIndex(position.index());
+    }
+
+    /**
+     * Appends an entry from an {@link EntryChannel}, unless that needs more than extending the log. If it returns true,
+     * the caller may acknowledge the entry once all changes so far are durable.
+     */
+    public boolean tryAppendNext(int senderId, EntryView entry) {
+        return recovery.isComplete() && follower.tryAppendNext(senderId, entry);
     }
 
     public void onMessage(int senderId, RaftMessage message) {

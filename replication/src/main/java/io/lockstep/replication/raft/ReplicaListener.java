@@ -4,6 +4,12 @@ package io.lockstep.replication.raft;
 public interface ReplicaListener {
     void send(int nodeId, RaftMessage message);
 
+    /** Returns the current channel to the replica on {@code nodeId}. */
+    EntryChannel getEntryChannel(int nodeId);
+
+    /** Signals that, after a response through an {@link EntryChannel}, the leader may have to commit or to send. */
+    void onFollowerResponded();
+
     /** Signals that this replica may no longer accept proposals. */
     void onLeadershipEnded();
 
@@ -15,6 +21,9 @@ public interface ReplicaListener {
 
     /** Returns whether the state machine is at a position in the log, so that it can apply the rest. */
     boolean isStateUsable();
+
+    /** Returns whether the state machine accepts entries at present. */
+    boolean canApply();
 
     /** Returns whether the state machine is so far behind the log that, as a new leader, it could not serve at once. */
     boolean hasApplyBacklog();

@@ -92,6 +92,11 @@ public final class WriteAheadLog {
         writer.setIdleListener(listener);
     }
 
+    /** Runs {@code listener} once all earlier changes are durable. */
+    public void runAfterNextSync(Runnable listener) {
+        writer.runWhenDurable(writer.openFrameLocation(), listener);
+    }
+
     public boolean hasUnwrittenRecords() {
         return !writer.isOpenFrameEmpty();
     }

@@ -2,8 +2,8 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterSettings;
-import io.lockstep.replication.host.RaftBatch;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.testing.simulator.SqlClient.Response;
 import java.time.Duration;
@@ -26,7 +26,7 @@ class LateCancellationSimulationTest {
         simulation.runFor(Duration.ofSeconds(3));
         SqlClient client = new SqlClient(cluster, 0, "-c statement_timeout=20");
         simulation.network().setInterceptor((sender, destination, message) -> {
-            if (!(message instanceof RaftBatch)) {
+            if (!destination.equals(Service.REPLICATION.addressOn(destination.nodeId(), destination.lane()))) {
                 return message;
             }
             simulation.schedule(

@@ -1,10 +1,13 @@
 package io.lockstep.testing.simulator;
 
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.host.EntryBatch;
 import io.lockstep.replication.host.RaftBatch;
 import io.lockstep.replication.raft.RaftMessage;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.simulation.SimulatedNetwork;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -36,7 +39,14 @@ final class LogObserver implements SimulatedNetwork.Interceptor {
 
     @Override
     public Message intercept(Address sender, Address destination, Message message) {
-        if (message instanceof RaftBatch batch) {
+        if (message instanceof EntryBatch batch) {
+            ByteReader input = new ByteReader(batch.entries());
+            EntryView entry = new EntryView();
+            while (input.hasRemaining()) {
+                int groupId = EntryBatch.readEntry(input, entry);
+                observeEntries(groupId, List.of(entry.toEntry()));
+            }
+        } else if (message instanceof RaftBatch batch) {
             for (RaftMessage raftMessage : batch.messages()) {
                 if (raftMessage instanceof RaftMessage.Append append) {
                     observeEntries(append.groupId(), append.entries());

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.controller.feed.FeedMessage.GroupReport;
 import io.lockstep.protocol.cluster.ClusterSettings;
+import io.lockstep.replication.EntryView;
+import io.lockstep.replication.host.EntryBatch;
 import io.lockstep.replication.host.RaftBatch;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.testing.simulator.SqlClient.Statement;
@@ -71,8 +75,21 @@ class StalledShardSimulationTest {
                                 .filter(member -> member.groupId() != STALLED_SHARD_ID)
                                 .toList(),
                         batch.round());
+            case EntryBatch batch when shardDown -> readdressStalledEntries(batch);
             default -> message;
         };
+    }
+
+    /** The entries go to a group that does not exist, so that the ordinals of the others stay the same. */
+    private static EntryBatch readdressStalledEntries(EntryBatch batch) {
+        ByteReader input = new ByteReader(batch.entries());
+        ByteWriter output = new ByteWriter();
+        EntryView entry = new EntryView();
+        while (input.hasRemaining()) {
+            int groupId = EntryBatch.readEntry(input, entry);
+            EntryBatch.writeEntry(output, groupId == STALLED_SHARD_ID ? Integer.MAX_VALUE : groupId, entry);
+        }
+        return new EntryBatch(batch.sequence(), batch.round(), output.toByteArray());
     }
 
     private void writeInLoop(SqlClient client) {

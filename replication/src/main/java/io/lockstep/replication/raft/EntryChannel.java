@@ -1,0 +1,22 @@
+package io.lockstep.replication.raft;
+
+import io.lockstep.replication.EntryView;
+
+/**
+ * Carries the commands of all groups to one peer, which acknowledges them together. Sending an entry stands for an
+ * {@link RaftMessage.Append} of it after an entry of the same term.
+ */
+@FunctionalInterface
+public interface EntryChannel {
+    /** Returns false if the entry is too large or the channel is congested. An entry may be lost without a callback. */
+    boolean trySend(int groupId, EntryView entry, Callback callback);
+
+    /** Receives the peer's response to the entry at {@code index}. */
+    interface Callback {
+        /** Stands for an {@link RaftMessage.AppendAccepted} whose durable prefix ends at {@code index}. */
+        void onEntryDurable(long index);
+
+        /** The follower has ignored the entry, because it was not in the state to simply append it. */
+        void onEntryRefused(long index);
+    }
+}
