@@ -6,6 +6,7 @@ import io.lockstep.protocol.shard.ChangeEntry;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage;
+import io.lockstep.protocol.shard.StreamRange;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
@@ -140,14 +141,20 @@ final class FakeShards {
 
         void sendEntries() {
             List<Change> log = logs.get(demand.shardId());
-            List<ChangeEntry> entries = log.subList((int) sentIndex, log.size()).stream()
-                    .map(Change::entry)
-                    .toList();
+            ByteWriter headers = new ByteWriter();
+            List<byte[]> payloads = new ArrayList<>();
             boolean isTruncated = sentIndex < truncatedIndexes[demand.shardId()];
-            var range = new ShardMessage.StreamRange(
-                    demand.subscriptionId(), demand.epoch(), sentIndex, log.size(), entries, -1, isTruncated, 0);
-            rpc.endpoint().send(subscriber, new ShardMessage.StreamRanges(List.of(range)));
-            sentIndex = isTruncated ? sentIndex : log.size();
+            createRange(sentIndex, null, isTruncated).writeTo(headers, payloads);
+            for (; !isTruncated && sentIndex < log.size(); sentIndex++) {
+                createRange(sentIndex + 1, log.get((int) sentIndex).entry().payload(), false)
+                        .writeTo(headers, payloads);
+            }
+            rpc.endpoint().send(subscriber, new ShardMessage.StreamRanges(headers.toByteArray(), payloads));
+        }
+
+        private StreamRange createRange(long throughIndex, byte @Nullable [] payload, boolean isTruncated) {
+            return new StreamRange(
+                    demand.subscriptionId(), demand.epoch(), sentIndex, throughIndex, payload, -1, isTruncated, 0);
         }
     }
 }

@@ -81,7 +81,7 @@ final class ShardReplica implements StateMachine {
         this.shardId = placement.groupId();
         this.state = context.store().takeState(shardId);
         this.group = replication.addGroup(shardId, placement.voters(), state.appliedPosition(), this);
-        this.stream = new ChangeStream(loop, group, context.outbox()::add);
+        this.stream = new ChangeStream(loop, group, context.outbox());
         this.scans = new ScanService(loop, context.store(), context.writer(), context.undoBudget(), group, () -> state);
         group.setRetentionIndex(1);
     }

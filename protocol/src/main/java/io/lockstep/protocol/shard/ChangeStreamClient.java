@@ -5,16 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
-import io.lockstep.protocol.shard.ShardMessage.StreamRange;
 import io.lockstep.protocol.shard.ShardMessage.StreamRanges;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.codec.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,11 @@ public final class ChangeStreamClient {
     private void onMessage(Address sender, Message message) {
         long now = loop.nowNanos();
         boolean progressed = false;
-        for (StreamRange range : ((StreamRanges) message).ranges()) {
+        StreamRanges ranges = (StreamRanges) message;
+        ByteReader headers = new ByteReader(ranges.headers());
+        Iterator<byte[]> payloads = ranges.payloads().iterator();
+        while (headers.hasRemaining()) {
+            StreamRange range = StreamRange.readFrom(headers, payloads);
             ChangeSubscription subscription = subscriptions.get(range.subscriptionId());
             progressed |= subscription != null && subscription.accept(range, now);
         }

@@ -7,7 +7,6 @@ import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
-import io.lockstep.protocol.shard.ShardMessage.StreamRange;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -163,10 +162,11 @@ public final class ChangeSubscription {
     }
 
     private void append(StreamRange range, long now) {
-        for (ChangeEntry entry : range.entries()) {
-            entries.addLast(entry);
-            bufferedBytes += entry.payload().length;
-            epochReceivedBytes += entry.payload().length;
+        byte[] payload = range.payload();
+        if (payload != null) {
+            entries.addLast(new ChangeEntry(range.throughIndex(), payload));
+            bufferedBytes += payload.length;
+            epochReceivedBytes += payload.length;
         }
         receivedIndex = range.throughIndex();
         blockedEntryBytes = 0;

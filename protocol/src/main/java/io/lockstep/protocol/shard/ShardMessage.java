@@ -149,22 +149,9 @@ public sealed interface ShardMessage extends Message {
             long cutTerm,
             long cutIndex) {}
 
-    /** What one loop iteration produced for one subscriber. */
-    record StreamRanges(List<StreamRange> ranges) implements ShardMessage, BulkMessage {}
-
     /**
-     * The transactions in {@code (afterIndex, throughIndex]}.
-     *
-     * @param truncated whether the replica has discarded the entry after {@code throughIndex}
-     * @param blockedEntryBytes the size of the entry after {@code throughIndex} if it needs more credit, or else 0
+     * The {@link StreamRange}s that one loop iteration produced for one subscriber. Each payload is an array of its
+     * own, so that a buffered entry retains no memory beyond what its subscription counts.
      */
-    record StreamRange(
-            long subscriptionId,
-            int epoch,
-            long afterIndex,
-            long throughIndex,
-            List<ChangeEntry> entries,
-            int leaderId,
-            boolean truncated,
-            int blockedEntryBytes) {}
+    record StreamRanges(byte[] headers, List<byte[]> payloads) implements ShardMessage, BulkMessage {}
 }

@@ -105,6 +105,10 @@ final class FollowerProgress implements EntryChannel.Callback {
         transferTarget = isTarget;
     }
 
+    void requestHeartbeat() {
+        heartbeatDue = true;
+    }
+
     void close() {
         closed = true;
     }

@@ -131,6 +131,10 @@ public final class Leader {
             long index = Math.min(durableIndex, computeQuorumValue(durableIndex, FollowerProgress::matchIndex));
             // Raft thesis, section 3.6.2: an earlier term's entry commits only with one of this term.
             if (index > state.commitIndex() && log.getTerm(index) == state.term()) {
+                if (state.commitIndex() < noOpIndex) {
+                    // Followers redirect their readers to a new leader when they apply its first entry.
+                    followers.values().forEach(FollowerProgress::requestHeartbeat);
+                }
                 state.advanceCommitIndex(index);
             }
         }

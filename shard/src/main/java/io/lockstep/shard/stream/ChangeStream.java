@@ -1,51 +1,55 @@
 package io.lockstep.shard.stream;
 
-import io.lockstep.protocol.shard.ChangeEntry;
+import com.google.common.collect.ObjectArrays;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
-import io.lockstep.protocol.shard.ShardMessage.StreamRange;
+import io.lockstep.protocol.shard.StreamRange;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.CoalescingTask;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one replica's committed transactions to its subscribers, each at its own position and within its credit. */
 public final class ChangeStream {
-    private static final int MAX_RANGE_BYTES = 1 << 20;
-
-    private record SubscriberId(Address address, long subscriptionId) {}
+    private static final int MAX_BYTES_PER_TURN = 1 << 20;
 
     private final EventLoop loop;
     private final ReplicatedGroup group;
-    private final BiConsumer<Address, StreamRange> outbox;
-    private final Map<SubscriberId, Subscriber> subscribers = new LinkedHashMap<>();
+    private final StreamOutbox outbox;
+    private final CoalescingTask continuation;
 
-    public ChangeStream(EventLoop loop, ReplicatedGroup group, BiConsumer<Address, StreamRange> outbox) {
+    private Subscriber[] subscribers = {};
+
+    public ChangeStream(EventLoop loop, ReplicatedGroup group, StreamOutbox outbox) {
         this.loop = loop;
         this.group = group;
         this.outbox = outbox;
+        this.continuation = new CoalescingTask(loop, this::sendCommitted);
     }
 
     public void onDemand(Address sender, StreamDemand demand) {
-        SubscriberId id = new SubscriberId(sender, demand.subscriptionId());
-        Subscriber subscriber = subscribers.get(id);
+        Subscriber subscriber = findSubscriber(sender, demand.subscriptionId());
         if (subscriber != null && subscriber.epoch > demand.epoch()) {
             return;
         }
+        if (subscriber != null && (subscriber.epoch < demand.epoch() || demand.byteLimit() < 0)) {
+            removeSubscribers(subscriber::equals);
+            subscriber = null;
+        }
         if (demand.byteLimit() < 0) {
-            subscribers.remove(id);
             return;
         }
-        if (subscriber == null || subscriber.epoch < demand.epoch()) {
-            subscriber = new Subscriber(id, demand);
-            subscribers.put(id, subscriber);
+        if (subscriber == null) {
+            subscriber = new Subscriber(sender, demand);
+            subscribers = ObjectArrays.concat(subscribers, subscriber);
         }
         subscriber.byteLimit = Math.max(subscriber.byteLimit, demand.byteLimit());
         subscriber.lastDemandNanos = loop.nowNanos();
@@ -54,29 +58,92 @@ public final class ChangeStream {
             group.markCommitted(new LogPosition(demand.cutTerm(), demand.cutIndex()));
         }
         // An empty range names the leader, and reveals a lost range as a gap.
-        subscriber.send(subscriber.sentIndex, List.of(), false);
-        subscriber.sendCommitted();
+        subscriber.sendRange(subscriber.sentIndex, null, false);
+        sendCommitted();
     }
 
+    /** Serves the most advanced subscribers first. Those at the same index share one copy of each payload. */
     public void sendCommitted() {
-        for (Subscriber subscriber : subscribers.values()) {
-            subscriber.sendCommitted();
+        long commitIndex = group.commitIndex();
+        EntryView entry = new EntryView();
+        long byteCount = 0;
+        Subscriber first;
+        while ((first = findMostAdvancedSubscriber(commitIndex)) != null) {
+            long index = first.sentIndex + 1;
+            int entryBytes = group.getEntryBytes(index);
+            if (byteCount >= MAX_BYTES_PER_TURN) {
+                continuation.schedule();
+                return;
+            }
+            if (!first.hasCreditFor(entryBytes)) {
+                first.blockedEntryBytes = entryBytes;
+                first.sendRange(first.sentIndex, null, false);
+            } else if (group.tryViewEntry(index, entry)) {
+                byte[] payload = entry.toPayload();
+                for (Subscriber subscriber : subscribers) {
+                    if (subscriber.sentIndex + 1 == index
+                            && subscriber.canSend()
+                            && subscriber.hasCreditFor(entryBytes)) {
+                        subscriber.sendEntry(index, payload);
+                        byteCount += entryBytes;
+                    }
+                }
+            } else {
+                first.readFromDisk();
+            }
         }
     }
 
     public void removeExpiredSubscribers() {
-        subscribers
-                .values()
-                .removeIf(subscriber -> loop.nowNanos() - subscriber.lastDemandNanos > StreamDemands.LEASE_NANOS);
+        removeSubscribers(subscriber -> loop.nowNanos() - subscriber.lastDemandNanos > StreamDemands.LEASE_NANOS);
     }
 
     public void close() {
-        subscribers.clear();
+        removeSubscribers(_ -> true);
+    }
+
+    private @Nullable Subscriber findSubscriber(Address address, long subscriptionId) {
+        for (Subscriber subscriber : subscribers) {
+            if (subscriber.subscriptionId == subscriptionId && subscriber.address.equals(address)) {
+                return subscriber;
+            }
+        }
+        return null;
+    }
+
+    /** Considers the subscribers that can be sent an entry now. */
+    private @Nullable Subscriber findMostAdvancedSubscriber(long commitIndex) {
+        Subscriber found = null;
+        for (Subscriber subscriber : subscribers) {
+            if (subscriber.sentIndex < commitIndex
+                    && subscriber.canSend()
+                    && (found == null || subscriber.sentIndex > found.sentIndex)) {
+                found = subscriber;
+            }
+        }
+        return found;
+    }
+
+    private void removeSubscribers(Predicate<Subscriber> condition) {
+        List<Subscriber> remaining = new ArrayList<>();
+        for (Subscriber subscriber : subscribers) {
+            if (condition.test(subscriber)) {
+                subscriber.link.release();
+            } else {
+                remaining.add(subscriber);
+            }
+        }
+        if (remaining.size() < subscribers.length) {
+            subscribers = remaining.toArray(Subscriber[]::new);
+        }
     }
 
     private final class Subscriber {
-        private final SubscriberId id;
+        private final Address address;
+        private final long subscriptionId;
+        private final StreamOutbox.Link link;
         private final int epoch;
+
         private long sentIndex;
         private long sentBytes;
         private long byteLimit;
@@ -84,66 +151,60 @@ public final class ChangeStream {
         private int blockedEntryBytes;
         private boolean reading;
 
-        Subscriber(SubscriberId id, StreamDemand demand) {
-            this.id = id;
+        Subscriber(Address address, StreamDemand demand) {
+            this.address = address;
+            this.subscriptionId = demand.subscriptionId();
+            this.link = outbox.acquireLink(address);
             this.epoch = demand.epoch();
             this.sentIndex = demand.receivedIndex();
             this.sentBytes = demand.receivedBytes();
         }
 
-        private boolean canSend() {
-            return !reading && blockedEntryBytes == 0 && sentIndex < group.commitIndex() && sentBytes < byteLimit;
+        boolean canSend() {
+            return !reading && blockedEntryBytes == 0 && sentBytes < byteLimit;
         }
 
-        void sendCommitted() {
-            if (!canSend()) {
-                return;
-            }
-            int entryBytes = group.getEntryBytes(sentIndex + 1);
-            if (sentBytes + entryBytes > byteLimit + ReplicatedGroup.MAX_READ_EXCESS_BYTES) {
-                blockedEntryBytes = entryBytes;
-                send(sentIndex, List.of(), false);
-            } else {
-                reading = true;
-                group.readEntries(
-                        sentIndex + 1,
-                        group.commitIndex(),
-                        (int) Math.min(MAX_RANGE_BYTES, byteLimit - sentBytes),
-                        this::onRead);
-            }
+        boolean hasCreditFor(int entryBytes) {
+            return sentBytes + entryBytes <= byteLimit + ReplicatedGroup.MAX_READ_EXCESS_BYTES;
+        }
+
+        void readFromDisk() {
+            reading = true;
+            group.readEntries(
+                    sentIndex + 1,
+                    group.commitIndex(),
+                    (int) Math.min(MAX_BYTES_PER_TURN, byteLimit - sentBytes),
+                    this::onRead);
         }
 
         private void onRead(List<LogEntry> entries) {
             reading = false;
             if (entries.isEmpty()) {
-                send(sentIndex, List.of(), sentIndex + 1 < group.firstRetainedIndex());
-                return;
-            }
-            List<ChangeEntry> transactions = new ArrayList<>(entries.size());
-            for (LogEntry entry : entries) {
-                if (EntryFormat.isTransaction(entry.payload())) {
-                    transactions.add(new ChangeEntry(entry.index(), entry.payload()));
-                    sentBytes += entry.payload().length;
-                }
-            }
-            send(entries.getLast().index(), transactions, false);
-            if (canSend() && equals(subscribers.get(id))) {
-                loop.execute(ChangeStream.this::sendCommitted);
+                // The next demand renews the credit, and so repeats the read.
+                byteLimit = sentBytes;
+                sendRange(sentIndex, null, sentIndex + 1 < group.firstRetainedIndex());
+            } else {
+                entries.forEach(entry -> sendEntry(entry.index(), entry.payload()));
+                continuation.schedule();
             }
         }
 
-        void send(long throughIndex, List<ChangeEntry> transactions, boolean truncated) {
-            outbox.accept(
-                    id.address(),
-                    new StreamRange(
-                            id.subscriptionId(),
-                            epoch,
-                            sentIndex,
-                            throughIndex,
-                            transactions,
-                            group.leaderId(),
-                            truncated,
-                            blockedEntryBytes));
+        void sendEntry(long index, byte[] payload) {
+            boolean isTransaction = EntryFormat.isTransaction(payload);
+            sentBytes += isTransaction ? payload.length : 0;
+            sendRange(index, isTransaction ? payload : null, false);
+        }
+
+        void sendRange(long throughIndex, byte @Nullable [] payload, boolean truncated) {
+            link.add(new StreamRange(
+                    subscriptionId,
+                    epoch,
+                    sentIndex,
+                    throughIndex,
+                    payload,
+                    group.leaderId(),
+                    truncated,
+                    blockedEntryBytes));
             sentIndex = throughIndex;
         }
     }
