@@ -1,5 +1,6 @@
 package io.lockstep.replication;
 
+import io.lockstep.runtime.PacingPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,8 @@ public interface ReplicationHost {
     /** Returns false while the disk lags or is almost full. Refuse client writes then; {@code propose} never does. */
     boolean hasWriteCapacity();
 
-    /** Sets the least interval between rounds while this host is busy. */
-    void setMinimumRoundInterval(long intervalNanos);
+    /** Sets the policy that spaces the rounds. The initial one is that of a single node. */
+    void setPacingPolicy(PacingPolicy policy);
 
     /** Runs {@code task} at the start of the round nearest to {@code delayNanos}, so that its proposals do not wait. */
     void scheduleBeforeRound(long delayNanos, Runnable task);

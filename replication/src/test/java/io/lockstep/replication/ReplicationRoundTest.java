@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.replication.host.RoundIntervals;
+import io.lockstep.runtime.PacingPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -34,7 +34,7 @@ class ReplicationRoundTest {
 
         LongSummaryStatistics latencies = proposeEntries(10_000, MICROSECONDS.toNanos(50));
 
-        long intervalNanos = RoundIntervals.MAX_INTERVAL_NANOS;
+        long intervalNanos = PacingPolicy.LOADED_ROUND_INTERVAL_NANOS;
         long roundCount = MILLISECONDS.toNanos(500) / intervalNanos;
         assertThat(cluster.simulation.node(0).disk().syncCount() - syncCount).isBetween(roundCount - 1, roundCount + 1);
         assertThat(latencies.getCount()).isGreaterThan(9800);
@@ -46,7 +46,7 @@ class ReplicationRoundTest {
         proposeEntries(5000, MICROSECONDS.toNanos(50));
         cluster.simulation.node(2).crash();
         proposeEntries(400, MICROSECONDS.toNanos(50));
-        long intervalNanos = RoundIntervals.MAX_INTERVAL_NANOS;
+        long intervalNanos = PacingPolicy.LOADED_ROUND_INTERVAL_NANOS;
 
         LongSummaryStatistics latencies = proposeEntries(3000, MICROSECONDS.toNanos(50));
 

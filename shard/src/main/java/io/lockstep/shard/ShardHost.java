@@ -167,7 +167,7 @@ public final class ShardHost implements AutoCloseable {
 
     private void followMetadata() {
         ClusterMetadata metadata = context.cluster().metadata();
-        replication.setMinimumRoundInterval(metadata.getMinimumRoundIntervalNanos());
+        replication.setPacingPolicy(metadata.getPacingPolicy());
         Set<Integer> storedShardIds = new HashSet<>(replication.listStoredGroupIds());
         storedShardIds.addAll(context.store().listLoadedShardIds());
         for (GroupPlacement placement : metadata.shards()) {

@@ -1,5 +1,6 @@
 package io.lockstep.controller.feed;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage.Heartbeat;
@@ -17,6 +18,9 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
+import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.WriteStage;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -40,6 +44,7 @@ final class ClusterFeed {
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final Network network;
+    private final Timer cutTimer;
     private final MutableClusterView view;
     private final Supplier<NodeStatus> completeStatusSource;
     private final Function<Set<Long>, NodeStatus> buildStatusSource;
@@ -54,13 +59,14 @@ final class ClusterFeed {
 
     ClusterFeed(
             Endpoint endpoint,
-            Network network,
+            NodeRuntime runtime,
             MutableClusterView view,
             Supplier<NodeStatus> completeStatusSource,
             Function<Set<Long>, NodeStatus> buildStatusSource) {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
-        this.network = network;
+        this.network = runtime.network();
+        this.cutTimer = WriteStage.CUT.registerTimer(runtime.metrics());
         this.view = view;
         this.completeStatusSource = completeStatusSource;
         this.buildStatusSource = buildStatusSource;
@@ -164,6 +170,9 @@ final class ClusterFeed {
     private void publishIfNew(Cut cut) {
         if (cut.number() > view.latestCut().number()) {
             view.publishCut(cut);
+            if (WriteStage.isSampled(cut.number())) {
+                cutTimer.record(loop.wallClockMicros() - cut.timeMicros(), MICROSECONDS);
+            }
         }
     }
 

@@ -199,8 +199,8 @@ public final class ClusterMember {
             case FeedMessage.ConfirmCommits _ -> {
                 long clusterId = session.view().metadata().clusterId();
                 session.reporter()
-                        .confirmCommits(commits ->
-                                responder.accept(new FeedMessage.GroupReport(clusterId, commits, List.of())));
+                        .confirmCommits(commits -> responder.accept(
+                                new FeedMessage.GroupReport(clusterId, CommitList.of(commits), List.of())));
             }
             default ->
                 LOG.warn("Ignoring unexpected {} from {}", message.getClass().getName(), sender);
@@ -213,7 +213,7 @@ public final class ClusterMember {
             return;
         }
         MutableClusterView view = new MutableClusterView(metadata, update.baseCut(), incarnation);
-        NodeReporter reporter = new NodeReporter(endpoint, runtime.network(), view, replicationHosts);
+        NodeReporter reporter = new NodeReporter(endpoint, runtime, view, replicationHosts);
         Gauge.builder("lockstep.view.lag.seconds", reporter::computeViewLagSeconds)
                 .register(runtime.metrics());
 
@@ -222,7 +222,7 @@ public final class ClusterMember {
                 .register(runtime.metrics());
         ClusterFeed feed = new ClusterFeed(
                 endpoint,
-                runtime.network(),
+                runtime,
                 view,
                 () -> reporter.createCompleteStatus(incarnation, loopDelay.getAverageNanos()),
                 buildingIds -> reporter.createBuildStatus(incarnation, loopDelay.getAverageNanos(), buildingIds));

@@ -65,7 +65,7 @@ public sealed interface FeedMessage extends Message {
     record CompleteState(byte[] metadata, Update update) implements FeedMessage {}
 
     /** Sent straight to the controller by nodes that lead groups, of which there are at most one per shard. */
-    record GroupReport(long clusterId, List<Commit> commits, List<Leadership> ledGroups) implements FeedMessage {}
+    record GroupReport(long clusterId, CommitList commits, List<Leadership> ledGroups) implements FeedMessage {}
 
     /** Asks for a {@link GroupReport} of the shards whose leadership a quorum confirms after this request. */
     record ConfirmCommits() implements FeedMessage {}

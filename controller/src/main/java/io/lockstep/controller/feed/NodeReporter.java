@@ -12,7 +12,7 @@ import io.lockstep.protocol.cluster.StatusReporter;
 import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
-import io.lockstep.runtime.Network;
+import io.lockstep.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -33,13 +33,13 @@ final class NodeReporter implements StatusReporter {
     private long statusSequence;
 
     /** Takes the node's replication hosts in the order of their shard lanes. */
-    NodeReporter(Endpoint endpoint, Network network, ClusterView view, List<ReplicationHost> replicationHosts) {
+    NodeReporter(Endpoint endpoint, NodeRuntime runtime, ClusterView view, List<ReplicationHost> replicationHosts) {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
         this.view = view;
         this.catchUp = new CatchUpTracker(loop.nowNanos());
         this.groupReporters = replicationHosts.stream()
-                .map(host -> new GroupReporter(network, view, host))
+                .map(host -> new GroupReporter(runtime, view, host))
                 .toList();
         replicationHosts.forEach(host -> addCaughtUpCondition(host::isCaughtUp));
     }
@@ -48,7 +48,7 @@ final class NodeReporter implements StatusReporter {
     public void reportCommit(int shardId, long term, long index, long catalogVersion) {
         groupReporters
                 .get(ShardLane.ofShard(shardId, groupReporters.size()).index())
-                .reportCommit(new Commit(shardId, term, index, catalogVersion));
+                .reportCommit(shardId, term, index, catalogVersion);
     }
 
     /** Passes the positions of the shards whose leadership by this node a quorum confirms after this call. */

@@ -1,9 +1,6 @@
 package io.lockstep.controller.leader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.primitives.Longs;
-import io.lockstep.controller.feed.CutPacing;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.Cut;
@@ -13,9 +10,6 @@ import java.util.List;
 
 /** Accumulates the committed positions that shards report, and turns them into the next cut. */
 final class CutMaker {
-    private static final int CUTS_PER_LAG = 8;
-    private static final long MAX_BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
     private final EventLoop loop;
     private final long[] terms;
     private final long[] indexes;
@@ -23,7 +17,7 @@ final class CutMaker {
     private Cut latestCut;
     private long nextCutNanos;
     private long previousLagNanos;
-    private long backlogIntervalNanos;
+    private long viewLagNanos;
     private boolean uncoveredCommits;
 
     CutMaker(EventLoop loop, Cut latestCut) {
@@ -50,10 +44,9 @@ final class CutMaker {
         }
     }
 
-    /** While all views lag, fewer and larger cuts cost them less CPU. One high sample, such as a GC pause, is ignored. */
+    /** One high sample, such as a GC pause, is ignored. */
     void recordViewLag(long lagNanos) {
-        backlogIntervalNanos =
-                Math.min(Math.min(lagNanos, previousLagNanos) / CUTS_PER_LAG, MAX_BACKLOG_INTERVAL_NANOS);
+        viewLagNanos = Math.min(lagNanos, previousLagNanos);
         previousLagNanos = lagNanos;
     }
 
@@ -79,8 +72,8 @@ final class CutMaker {
                 terms.clone(),
                 indexes.clone());
         uncoveredCommits = false;
-        long intervalNanos =
-                Math.max(backlogIntervalNanos, CutPacing.computeIntervalNanos(metadata, previous, latestCut));
+        long intervalNanos = metadata.getPacingPolicy()
+                .computeCutIntervalNanos(latestCut.countEntries() - previous.countEntries(), viewLagNanos);
         // A cut may be early to share a replication round, which must not raise the average rate.
         nextCutNanos = loop.nowNanos() + Math.clamp(computeDelayNanos(), 0, intervalNanos / 2) + intervalNanos;
         return CutCodec.encode(previous, List.of(latestCut));

@@ -1,7 +1,7 @@
 package io.lockstep.controller.leader;
 
 import com.google.common.math.LongMath;
-import io.lockstep.controller.feed.FeedMessage;
+import io.lockstep.controller.feed.CommitList;
 import io.lockstep.controller.state.ControllerEntry;
 import io.lockstep.controller.state.ControllerState;
 import io.lockstep.controller.state.Ledger;
@@ -99,7 +99,7 @@ public final class Draft {
         return cuts.hasUncoveredCommits() ? requireCut() : latestCut().number();
     }
 
-    void recordCommits(List<FeedMessage.Commit> commits) {
+    void recordCommits(CommitList commits) {
         commits.forEach(cuts::recordCommit);
         scheduleCut();
     }

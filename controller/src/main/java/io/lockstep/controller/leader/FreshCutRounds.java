@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
+import io.lockstep.controller.feed.CommitList;
 import io.lockstep.controller.feed.FeedMessage;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ControllerMessage;
@@ -126,11 +127,10 @@ final class FreshCutRounds {
         }
     }
 
-    private void onConfirmed(long round, List<FeedMessage.Commit> commits) {
+    private void onConfirmed(long round, CommitList commits) {
         draft.recordCommits(commits);
-        for (FeedMessage.Commit commit : commits) {
-            confirmedRoundsByShard[commit.shardId()] = Math.max(confirmedRoundsByShard[commit.shardId()], round);
-        }
+        commits.forEach(commit ->
+                confirmedRoundsByShard[commit.shardId()] = Math.max(confirmedRoundsByShard[commit.shardId()], round));
         if (Longs.min(confirmedRoundsByShard) > confirmedRound) {
             confirmedRound = Longs.min(confirmedRoundsByShard);
             answerConfirmedRequests();

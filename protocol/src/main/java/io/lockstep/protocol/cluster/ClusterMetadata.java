@@ -1,11 +1,11 @@
 package io.lockstep.protocol.cluster;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
+import io.lockstep.runtime.PacingPolicy;
 import io.lockstep.sql.catalog.Catalog;
 import java.util.List;
 import java.util.Map;
@@ -27,17 +27,6 @@ public record ClusterMetadata(
         List<GroupPlacement> shards,
         DataflowMap dataflows,
         Cut retainedCut) {
-    /** So few nodes exchange few messages per cut. See journal/tail-latency.md. */
-    private static final int MINIMAL_CLUSTER_NODE_COUNT = 3;
-
-    private static final long MINIMAL_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(3);
-    private static final long SMALL_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
-    private static final long LARGE_CLUSTER_CUT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
-    private static final long CUT_INTERVAL_NANOS_PER_NODE = MICROSECONDS.toNanos(250);
-
-    /** For each cut a projector sends to every partition, and to both replicas of each if its sibling is down. */
-    private static final long CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION = MILLISECONDS.toNanos(2);
-
     public ClusterMetadata(
             long clusterId,
             long version,
@@ -56,26 +45,17 @@ public record ClusterMetadata(
                 clusterId, version, settings, newCatalog, nodes, controller, shards, newDataflows, retainedCut);
     }
 
-    /** Returns the interval between cuts under load, unless a setting overrides it. See journal/cut-interval.md. */
+    public PacingPolicy getPacingPolicy() {
+        PacingPolicy policy = PacingPolicy.forCluster(nodes.size(), settings.projectorPartitions());
+        return settings.cutIntervalMillis() == ClusterSettings.AUTOMATIC
+                ? policy
+                : policy.withCutInterval(MILLISECONDS.toNanos(settings.cutIntervalMillis()));
+    }
+
+    /** Returns the interval between cuts under load, unless a setting overrides it. */
     public long getDefaultCutIntervalNanos() {
-        if (nodes.size() <= MINIMAL_CLUSTER_NODE_COUNT) {
-            return MINIMAL_CLUSTER_CUT_INTERVAL_NANOS;
-        }
-        return scaleCutIntervalNanos(Math.max(
-                LARGE_CLUSTER_CUT_INTERVAL_NANOS,
-                settings.projectorPartitions() * CUT_INTERVAL_NANOS_PER_PROJECTOR_PARTITION));
-    }
-
-    private long scaleCutIntervalNanos(long maxNanos) {
-        return Math.clamp(nodes.size() * CUT_INTERVAL_NANOS_PER_NODE, SMALL_CLUSTER_CUT_INTERVAL_NANOS, maxNanos);
-    }
-
-    /**
-     * Returns the least interval between replication rounds, which is 0 in a small cluster. A large one has few entries
-     * per node, whose rounds would otherwise carry one entry each. See journal/scale-out.md.
-     */
-    public long getMinimumRoundIntervalNanos() {
-        return (scaleCutIntervalNanos(LARGE_CLUSTER_CUT_INTERVAL_NANOS) - SMALL_CLUSTER_CUT_INTERVAL_NANOS) * 2 / 5;
+        return PacingPolicy.forCluster(nodes.size(), settings.projectorPartitions())
+                .cutIntervalNanos();
     }
 
     public List<Integer> listShardHostIds() {

@@ -184,7 +184,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         checkArgument(length > 0, "the payload is empty");
         if (sendableIndex == Long.MAX_VALUE) {
             sendableIndex = log.lastIndex();
-            host.runAtRoundStart(this::releaseProposals);
+            host.onProposed(this, sendableIndex + 1);
         }
         EntryView entry = new EntryView();
         entry.setPayload(array, offset, length);
@@ -192,7 +192,7 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
         return entry.index();
     }
 
-    private void releaseProposals() {
+    void releaseProposals() {
         sendableIndex = Long.MAX_VALUE;
         markChanged();
     }

@@ -19,6 +19,7 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.PacingPolicy;
 import io.lockstep.runtime.codec.ByteReader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -59,8 +60,10 @@ public final class RaftHost implements ReplicationHost {
     private final IntSet joiningGroupIds = new IntOpenHashSet();
     private final Semaphore snapshotPermits = new Semaphore(MAX_CONCURRENT_SNAPSHOT_INSTALLS);
     private final Queue<Runnable> roundStartTasks = new ArrayDeque<>();
-    private final RoundIntervals intervals = new RoundIntervals();
+    private final LoadMeter load = new LoadMeter();
+    private final ProposalSampler sampler;
     private final RoundPacer pacer;
+    private PacingPolicy pacingPolicy = PacingPolicy.forCluster(1, 1);
     private boolean passScheduled;
     private @Nullable Cancellable passTimer;
     private long passTimerNanos;
@@ -75,6 +78,7 @@ public final class RaftHost implements ReplicationHost {
         this.options = options;
         this.wal = WriteAheadLog.open(runtime, address.lane(), options);
         this.pacer = new RoundPacer(loop.nowNanos());
+        this.sampler = new ProposalSampler(loop, runtime.metrics());
         this.endpoint = runtime.network().bind(address, this::onMessage);
         this.outbox = new Outbox(endpoint, peerLanes, pacer::round);
     }
@@ -186,11 +190,17 @@ public final class RaftHost implements ReplicationHost {
     }
 
     @Override
-    public void setMinimumRoundInterval(long intervalNanos) {
-        intervals.setMinimumInterval(intervalNanos);
+    public void setPacingPolicy(PacingPolicy policy) {
+        pacingPolicy = policy;
     }
 
-    void runAtRoundStart(Runnable task) {
+    /** Takes the first proposal of {@code group} since the last round. */
+    void onProposed(HostedGroup group, long index) {
+        sampler.onProposed(group, index);
+        runAtRoundStart(group::releaseProposals);
+    }
+
+    private void runAtRoundStart(Runnable task) {
         roundStartTasks.add(task);
         schedulePass();
     }
@@ -294,7 +304,8 @@ public final class RaftHost implements ReplicationHost {
                 .allMatch(groupId -> groups.get(groupId).isCaughtUp() || joiningGroupIds.contains(groupId));
         wal.tick();
         outbox.tick();
-        pacer.setInterval(intervals.computeNextInterval(wal.appendedEntryCount(), loop.cpuNanos()));
+        load.recordTick(wal.appendedEntryCount(), loop.cpuNanos());
+        pacer.setInterval(pacingPolicy.computeRoundIntervalNanos(load.entriesPerSecond(), load.utilization()));
         schedulePass();
         loop.schedule(RaftTiming.TICK_NANOS, this::tick);
     }
@@ -310,6 +321,7 @@ public final class RaftHost implements ReplicationHost {
         long nowNanos = loop.nowNanos();
         if (needsRound() && pacer.computeRoundDelayNanos(nowNanos) == 0) {
             pacer.startRound(nowNanos);
+            sampler.onRoundStarted(nowNanos);
             while (!roundStartTasks.isEmpty()) {
                 roundStartTasks.remove().run();
             }
@@ -318,6 +330,7 @@ public final class RaftHost implements ReplicationHost {
             changedGroups.remove().processChanges();
         }
         outbox.flush();
+        sampler.onPassFinished(nowNanos);
         syncIfDue(nowNanos);
         if (changedGroups.isEmpty()) {
             passScheduled = false;

@@ -2,6 +2,8 @@ package io.lockstep.testing.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.controller.feed.CommitList;
+import io.lockstep.controller.feed.FeedMessage.Commit;
 import io.lockstep.controller.feed.FeedMessage.GroupReport;
 import io.lockstep.protocol.cluster.ClusterSettings;
 import io.lockstep.replication.EntryView;
@@ -14,6 +16,7 @@ import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.testing.simulator.SqlClient.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,13 +64,12 @@ class StalledShardSimulationTest {
 
     private Message removeStalledShard(Message message) {
         return switch (message) {
-            case GroupReport report ->
-                new GroupReport(
-                        report.clusterId(),
-                        report.commits().stream()
-                                .filter(commit -> commit.shardId() != STALLED_SHARD_ID)
-                                .toList(),
-                        report.ledGroups());
+            case GroupReport report -> {
+                List<Commit> commits = new ArrayList<>();
+                report.commits().forEach(commits::add);
+                commits.removeIf(commit -> commit.shardId() == STALLED_SHARD_ID);
+                yield new GroupReport(report.clusterId(), CommitList.of(commits), report.ledGroups());
+            }
             case RaftBatch batch
             when shardDown ->
                 new RaftBatch(
