@@ -63,7 +63,7 @@ public record PacingPolicy(long minRoundIntervalNanos, long cutIntervalNanos) {
         return new PacingPolicy(minRoundIntervalNanos, intervalNanos);
     }
 
-    /** @param utilization the share of a core that the event loop of the log uses */
+    /** Returns the interval for a log whose event loop uses the share {@code utilization} of a core. */
     public long computeRoundIntervalNanos(long entriesPerSecond, double utilization) {
         if (entriesPerSecond <= MIN_PACED_ENTRIES_PER_SECOND) {
             return 0;
