@@ -14,6 +14,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
 import java.util.ArrayList;
@@ -55,8 +56,14 @@ final class FakeShards {
         Map<ByteKey, byte[]> rows = tables.computeIfAbsent(table.storageId(), _ -> new TreeMap<>());
         byte[] before = after == null ? rows.remove(new ByteKey(key)) : rows.put(new ByteKey(key), after);
         ByteWriter payload = new ByteWriter();
-        EntryFormat.writeTransactionHeader(payload, new byte[0]);
-        EntryFormat.writeChange(payload, table.storageId(), false, key, 0, before, after);
+        EntryFormat.writeTransactionHeader(payload, new ByteWriter());
+        EntryFormat.writeChange(
+                payload,
+                table.storageId(),
+                false,
+                new ByteSlice().wrap(key),
+                before == null ? null : new ByteSlice().wrap(before),
+                after == null ? null : new ByteSlice().wrap(after));
         List<Change> log = logs.get(KeyCodec.partitionOf(key, shardCount()));
         log.add(new Change(
                 table.storageId(), new ByteKey(key), after, new ChangeEntry(log.size() + 1, payload.toByteArray())));

@@ -30,7 +30,6 @@ import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.shard.leader.LeaderMemory;
 import io.lockstep.shard.leader.LeaderServices;
 import io.lockstep.shard.scan.UndoBudget;
-import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
 import io.lockstep.shard.stream.StreamOutbox;
@@ -78,12 +77,16 @@ public final class ShardHost implements AutoCloseable {
         this.replication = replication;
         this.reporter = reporter;
         ShardStore store = new ShardStore(runtime, lane, stores);
-        StateWriter writer = new StateWriter(loop, store, memoryBytes / 8, new WriteListener());
+        StateWriter writer = new StateWriter(
+                loop,
+                store,
+                memoryBytes / 4,
+                state -> findReplica(state.shardId()).ifPresent(replica -> replica.onWritten(state)));
         Endpoint endpoint = RpcEndpoint.bind(
                         runtime.network(), Service.SHARD.addressOn(runtime.nodeId(), lane.lane()), this::onMessage)
                 .endpoint();
         LeaderServices leaderServices =
-                new LeaderServices(runtime, endpoint, cluster, store, replication, pools, memoryBytes * 5 / 8);
+                new LeaderServices(runtime, endpoint, cluster, store, replication, pools, memoryBytes / 2);
         this.context = new ShardReplica.Context(
                 runtime.nodeId(),
                 endpoint,
@@ -213,17 +216,5 @@ public final class ShardHost implements AutoCloseable {
     @Override
     public void close() {
         context.store().close();
-    }
-
-    private final class WriteListener implements StateWriter.Listener {
-        @Override
-        public void onWritten(AppliedState state) {
-            findReplica(state.shardId()).ifPresent(ShardReplica::onWritten);
-        }
-
-        @Override
-        public void onDurable(AppliedState state, long index) {
-            findReplica(state.shardId()).ifPresent(replica -> replica.onDurable(state, index));
-        }
     }
 }

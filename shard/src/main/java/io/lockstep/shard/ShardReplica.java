@@ -10,7 +10,6 @@ import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.Request;
 import io.lockstep.replication.EntryView;
-import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.replication.ReplicationHost;
@@ -128,10 +127,9 @@ final class ShardReplica implements StateMachine {
     }
 
     @Override
-    public void apply(EntryView view) {
-        LogEntry entry = view.toEntry();
+    public void apply(EntryView entry) {
         state.apply(entry);
-        context.writer().markDirty(state, entry.payload());
+        context.writer().markDirty(state, entry);
         if (leader != null) {
             leader.onApplied();
         }
@@ -176,6 +174,7 @@ final class ShardReplica implements StateMachine {
         if (leader != null) {
             leader.close();
             leader = null;
+            state.discardProposals();
         }
     }
 
@@ -211,15 +210,9 @@ final class ShardReplica implements StateMachine {
         });
     }
 
-    void onWritten() {
-        if (leader != null) {
-            leader.onWritten();
-        }
-    }
-
-    void onDurable(AppliedState durableState, long index) {
-        if (durableState.equals(state)) {
-            group.setDurableAppliedIndex(index);
+    void onWritten(AppliedState writtenState) {
+        if (writtenState.equals(state)) {
+            group.setDurableAppliedIndex(state.writtenIndex());
         }
     }
 
@@ -252,7 +245,7 @@ final class ShardReplica implements StateMachine {
             cleanupScheduled = true;
             cleanedCatalogVersion = catalog.version();
             new DroppedDataCleaner(context.endpoint().loop(), context.store(), context.writer())
-                    .schedule(shardId, catalog, () -> cleanupScheduled = false);
+                    .schedule(state, catalog, () -> cleanupScheduled = false);
         }
     }
 

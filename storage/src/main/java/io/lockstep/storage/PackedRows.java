@@ -60,9 +60,18 @@ public final class PackedRows {
     }
 
     public static void append(ByteWriter output, @Nullable Object[] row) {
-        int lengthOffset = output.size();
-        output.writeByte(0);
+        int lengthOffset = startRow(output);
         RowCodec.write(output, row);
+        finishRow(output, lengthOffset);
+    }
+
+    /** Starts a row whose fields the caller appends, and returns the argument for {@link #finishRow}. */
+    public static int startRow(ByteWriter output) {
+        output.writeByte(0);
+        return output.size() - 1;
+    }
+
+    public static void finishRow(ByteWriter output, int lengthOffset) {
         int length = output.size() - lengthOffset - 1;
         if (length <= Byte.MAX_VALUE) {
             output.array()[lengthOffset] = (byte) length;

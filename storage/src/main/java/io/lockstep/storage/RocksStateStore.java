@@ -11,10 +11,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -40,6 +42,7 @@ final class RocksStateStore implements StateStore {
     private final String name;
     private final Path directory;
     private final RocksDB database;
+    private final RocksIngestion ingestion;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     /**
      * Only for batches without range deletions. Under concurrent writes RocksDB uses one hint for the skip list of keys
@@ -53,10 +56,11 @@ final class RocksStateStore implements StateStore {
 
     private boolean closed;
 
-    RocksStateStore(String name, Path directory, RocksDB database) {
+    RocksStateStore(String name, Path directory, Options options, RocksDB database) {
         this.name = name;
         this.directory = directory;
         this.database = database;
+        this.ingestion = new RocksIngestion(database, options, directory);
         // The keys of a sorted batch are then inserted without a skip list search from the top.
         hintedWriteOptions.setMemtableInsertHintPerBatch(true);
     }
@@ -69,6 +73,12 @@ final class RocksStateStore implements StateStore {
     @Override
     public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
         runNative(() -> scanRange(null, from, to, reverse, visitor));
+    }
+
+    @Override
+    public void scanInPlace(
+            byte[] from, byte[] to, boolean reverse, boolean fillsCache, Predicate<ScannedEntry> visitor) {
+        runNative(() -> iterateRange(null, from, to, reverse, fillsCache, new RocksScannedEntry(visitor)));
     }
 
     private void scanRange(@Nullable Snapshot snapshot, byte[] from, byte[] to, boolean reverse, EntryVisitor visitor)
@@ -114,6 +124,15 @@ final class RocksStateStore implements StateStore {
     @Override
     public Batch newBatch() {
         return new SerializedBatch();
+    }
+
+    @Override
+    public void ingest(Consumer<SortedOutput> producer) {
+        // Unlike an ingestion, a write blocks while compaction is too far behind.
+        newBatch().write();
+        flush();
+        runModification(() -> ingestion.write(producer, writeOptions));
+        flush();
     }
 
     @Override
@@ -339,31 +358,6 @@ final class RocksStateStore implements StateStore {
         }
     }
 
-    /** Copies values into one buffer, because allocating an array through JNI costs more than a step of the iterator. */
-    private static final class ValueCopier implements Predicate<RocksIterator> {
-        private final StateSnapshot.ValueVisitor visitor;
-        private byte[] buffer = new byte[256];
-        private byte @Nullable [] refusedKey;
-
-        ValueCopier(StateSnapshot.ValueVisitor visitor) {
-            this.visitor = visitor;
-        }
-
-        @Override
-        public boolean test(RocksIterator iterator) {
-            int length = iterator.value(buffer);
-            if (length > buffer.length) {
-                if (!visitor.acceptsLength(length)) {
-                    refusedKey = iterator.key();
-                    return false;
-                }
-                buffer = iterator.value();
-            }
-            refusedKey = visitor.visit(buffer, length) ? null : iterator.key();
-            return refusedKey == null;
-        }
-    }
-
     private final class RocksSnapshot implements StateSnapshot {
         private final Snapshot snapshot;
         private final ReadOptions options;
@@ -389,14 +383,12 @@ final class RocksStateStore implements StateStore {
         }
 
         @Override
-        public byte @Nullable [] scanValues(
-                byte[] from, byte[] to, boolean reverse, boolean fillsCache, ValueVisitor visitor) {
-            ValueCopier copier = new ValueCopier(visitor);
+        public void scanInPlace(
+                byte[] from, byte[] to, boolean reverse, boolean fillsCache, Predicate<ScannedEntry> visitor) {
             callPinned(() -> {
-                iterateRange(snapshot, from, to, reverse, fillsCache, copier);
+                iterateRange(snapshot, from, to, reverse, fillsCache, new RocksScannedEntry(visitor));
                 return true;
             });
-            return copier.refusedKey;
         }
 
         private <T extends @Nullable Object> T callPinned(NativeCall<T> call) {

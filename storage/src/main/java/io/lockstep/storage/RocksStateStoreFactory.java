@@ -29,7 +29,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private static final String DELETED_SUFFIX = ".deleted";
     private static final long MEBIBYTE = 1 << 20;
     private static final int MIN_BLOB_BYTES = 16 << 10;
-    private static final int MIN_WIDE_VALUE_BYTES = 256 << 10;
+    static final int MIN_WIDE_VALUE_BYTES = 256 << 10;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int TARGET_SORTED_RUN_COUNT = 8;
     /** A sorted batch skips fewer keys in a small memtable, which saves a third of its cost. */
@@ -122,7 +122,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
         try {
             Path path = DurableFiles.createDirectories(directory.resolve(name));
             checkCurrentFile(path);
-            return new RocksStateStore(name, path, RocksDB.open(storeOptions, path.toString()));
+            return new RocksStateStore(name, path, storeOptions, RocksDB.open(storeOptions, path.toString()));
         } catch (RocksDBException e) {
             throw RocksStateStore.translateException(name, e);
         } catch (IOException e) {

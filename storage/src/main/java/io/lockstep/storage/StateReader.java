@@ -1,5 +1,6 @@
 package io.lockstep.storage;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a map that is sorted by unsigned bytes. Thread-safe. A read may block on the disk. */
@@ -8,6 +9,16 @@ public interface StateReader {
 
     /** Visits the keys in {@code [from, to)}, descending if {@code reverse}, until the visitor returns false. */
     void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor);
+
+    /**
+     * Like {@link #scan}, at a lower cost per entry.
+     *
+     * @param fillsCache false for a long scan, which would evict the blocks that other reads need
+     */
+    default void scanInPlace(
+            byte[] from, byte[] to, boolean reverse, boolean fillsCache, Predicate<ScannedEntry> visitor) {
+        scan(from, to, reverse, (key, value) -> visitor.test(ScannedEntry.of(key, value)));
+    }
 
     /** Receives entries, and may keep but not modify their arrays. */
     @FunctionalInterface

@@ -1,11 +1,30 @@
 package io.lockstep.storage;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A sorted map with no log of its own: a crash keeps a prefix of the batches, at least up to the last flush. */
 public interface StateStore extends StateReader, AutoCloseable {
     /** Returns an empty batch, for use by one thread at a time. An unwritten batch needs no clean-up. */
     Batch newBatch();
+
+    /**
+     * Applies the changes of {@code producer}, at least one, atomically and durably, after all earlier batches. For many changes this
+     * costs far less than a batch and a flush. Blocks, and may run {@code producer} more than once.
+     */
+    default void ingest(Consumer<SortedOutput> producer) {
+        Batch batch = newBatch();
+        producer.accept((key, value) -> {
+            if (value == null) {
+                batch.delete(key.toByteArray());
+            } else {
+                batch.put(key.toByteArray(), value.toByteArray());
+            }
+        });
+        batch.write();
+        flush();
+    }
 
     StateSnapshot openSnapshot();
 
@@ -17,6 +36,12 @@ public interface StateStore extends StateReader, AutoCloseable {
 
     @Override
     void close();
+
+    /** Receives changes in strictly ascending key order, and copies them. */
+    interface SortedOutput {
+        /** Deletes {@code key} if {@code value} is null. */
+        void write(ByteSlice key, @Nullable ByteSlice value);
+    }
 
     /** Changes that apply atomically and in order. */
     interface Batch {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.ByteSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +36,6 @@ public final class EntryFormat {
         return output.toByteArray();
     }
 
-    public static boolean isCatalogVersion(byte[] payload) {
-        return payload.length > 0 && payload[0] == CATALOG_VERSION;
-    }
-
     public static long decodeCatalogVersion(byte[] payload) {
         return new ByteReader(payload, 1, payload.length - 1).readVarLong();
     }
@@ -55,49 +52,53 @@ public final class EntryFormat {
         return true;
     }
 
-    public static void writeTransactionHeader(ByteWriter output, byte[] requestRecord) {
+    public static void writeTransactionHeader(ByteWriter output, ByteWriter requestRecord) {
         output.writeByte(TRANSACTION);
-        output.writeLengthPrefixed(requestRecord);
-    }
-
-    public static byte[] copyRequestRecord(byte[] payload) {
-        return new ByteReader(payload, 1, payload.length - 1).readLengthPrefixed();
-    }
-
-    /** Appends a change of a table row or, if {@code indexEntry}, of an entry in one of the table's local indexes. */
-    public static void writeChange(
-            ByteWriter output,
-            long storageId,
-            boolean indexEntry,
-            byte[] key,
-            int keyOffset,
-            byte @Nullable [] before,
-            byte @Nullable [] after) {
-        output.writeByte(
-                (before == null ? 0 : HAS_BEFORE) | (after == null ? 0 : HAS_AFTER) | (indexEntry ? INDEX_ENTRY : 0));
-        output.writeVarLong(storageId);
-        output.writeLengthPrefixed(key, keyOffset, key.length - keyOffset);
-        if (before != null) {
-            output.writeLengthPrefixed(before);
-        }
-        if (after != null) {
-            output.writeLengthPrefixed(after);
-        }
+        output.writeLengthPrefixed(requestRecord.array(), 0, requestRecord.size());
     }
 
     /** Returns how much {@link #writeTransactionHeader} writes. */
-    public static int computeHeaderBytes(byte[] requestRecord) {
-        return 1 + computeFieldBytes(requestRecord.length);
+    public static int computeHeaderBytes(ByteWriter requestRecord) {
+        return 1 + computeFieldBytes(requestRecord.size());
+    }
+
+    /** Returns {@code target} wrapped around the request record of a transaction's payload. */
+    public static ByteSlice getRequestRecord(byte[] array, int offset, int length, ByteSlice target) {
+        ByteReader input = new ByteReader(array, offset + 1, length - 1);
+        int recordLength = input.readVarInt();
+        return target.wrap(array, input.skip(recordLength), recordLength);
+    }
+
+    /** Appends a change of a table row or, if {@code isIndexEntry}, of an entry in one of the table's local indexes. */
+    public static void writeChange(
+            ByteWriter output,
+            long storageId,
+            boolean isIndexEntry,
+            ByteSlice key,
+            @Nullable ByteSlice before,
+            @Nullable ByteSlice after) {
+        output.writeByte(
+                (before == null ? 0 : HAS_BEFORE) | (after == null ? 0 : HAS_AFTER) | (isIndexEntry ? INDEX_ENTRY : 0));
+        output.writeVarLong(storageId);
+        writeField(output, key);
+        writeField(output, before);
+        writeField(output, after);
     }
 
     /** Returns how much {@link #writeChange} writes. */
     public static int computeChangeBytes(
-            long storageId, int keyLength, byte @Nullable [] before, byte @Nullable [] after) {
+            long storageId, int keyLength, @Nullable ByteSlice before, @Nullable ByteSlice after) {
         return 1
                 + ByteWriter.countVarLongBytes(storageId)
                 + computeFieldBytes(keyLength)
-                + (before == null ? 0 : computeFieldBytes(before.length))
-                + (after == null ? 0 : computeFieldBytes(after.length));
+                + (before == null ? 0 : computeFieldBytes(before.length()))
+                + (after == null ? 0 : computeFieldBytes(after.length()));
+    }
+
+    private static void writeField(ByteWriter output, @Nullable ByteSlice field) {
+        if (field != null) {
+            output.writeLengthPrefixed(field.array(), field.offset(), field.length());
+        }
     }
 
     private static int computeFieldBytes(int length) {

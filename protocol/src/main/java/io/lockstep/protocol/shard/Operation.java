@@ -2,7 +2,6 @@ package io.lockstep.protocol.shard;
 
 import io.lockstep.runtime.codec.CodecException;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.storage.RowCodec;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +56,7 @@ public sealed interface Operation {
             int parametersOffset,
             int parametersLength,
             byte @Nullable [] rows,
-            boolean isPartial) {
-        public @Nullable Object[] decodeParameters() {
-            return RowCodec.decode(parameters, parametersOffset, parametersLength);
-        }
-    }
+            boolean isPartial) {}
 
     enum Mode {
         /** Reads without a lock. */

@@ -1,6 +1,7 @@
 package io.lockstep.protocol.shard;
 
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.storage.ByteSlice;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,6 @@ public final class RowChangeCursor {
     public static RowChangeCursor ofChanges(byte[] changes) {
         RowChangeCursor cursor = new RowChangeCursor();
         cursor.wrapChanges(changes, 0, changes.length);
-        return cursor;
-    }
-
-    /** Starts on the change of {@code payload} that has {@code changeOffset}. */
-    public static RowChangeCursor atChange(byte[] payload, int changeOffset) {
-        RowChangeCursor cursor = new RowChangeCursor();
-        cursor.wrapChanges(payload, changeOffset, payload.length - changeOffset);
-        cursor.nextIncludingIndexEntries();
         return cursor;
     }
 
@@ -163,6 +156,20 @@ public final class RowChangeCursor {
 
     public int afterLength() {
         return afterLength;
+    }
+
+    /** Returns {@code target} wrapped around the before image, or null if there is none. */
+    public @Nullable ByteSlice getBefore(ByteSlice target) {
+        return hasBefore() ? target.wrap(bytes, beforeOffset, beforeLength) : null;
+    }
+
+    public @Nullable ByteSlice getAfter(ByteSlice target) {
+        return hasAfter() ? target.wrap(bytes, afterOffset, afterLength) : null;
+    }
+
+    /** Returns the offset of the next change. */
+    public int nextOffset() {
+        return position;
     }
 
     public byte @Nullable [] copyBefore() {

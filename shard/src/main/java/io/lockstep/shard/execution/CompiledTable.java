@@ -1,17 +1,19 @@
 package io.lockstep.shard.execution;
 
 import com.google.common.primitives.Ints;
-import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.change.RowKey;
+import io.lockstep.shard.change.StorageKeys;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.sql.expression.Evaluator;
-import io.lockstep.sql.expression.ExpressionCompiler;
-import io.lockstep.storage.ByteKey;
+import io.lockstep.sql.packed.PackedExpression;
+import io.lockstep.sql.plan.ImmutableKey;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.RowCodec;
+import io.lockstep.storage.PackedRow;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,7 @@ import java.util.stream.IntStream;
 
 /** A table's definition in the form that statements use. Immutable once {@link #compileAll} returns. */
 final class CompiledTable {
-    /** The stored bytes, and their text in UTF-16. */
+    /** The stored bytes, and either their text in UTF-16 or a changed copy in a growing buffer. */
     private static final long HEAP_BYTES_PER_ROW_BYTE = 3;
 
     /** A foreign key from {@code columns} of {@code child} to the primary key of {@code parent}. */
@@ -32,8 +34,8 @@ final class CompiledTable {
     private final Table definition;
     private final int[] primaryKey;
     private final int[] notNullColumns;
-    private final Evaluator[] checks;
-    private final Object[] missingValues;
+    private final PackedExpression[] checks;
+    private final PackedRow missingValues;
     private final List<LocalIndex> localIndexes = new ArrayList<>();
     private final List<Reference> outgoingReferences = new ArrayList<>();
     private final List<Reference> incomingReferences = new ArrayList<>();
@@ -45,9 +47,9 @@ final class CompiledTable {
                 .filter(column -> definition.columns().get(column).isNotNull()
                         || definition.primaryKey().contains(column))
                 .toArray();
-        this.checks = ExpressionCompiler.compileAll(
+        this.checks = PackedExpression.compileAll(
                 definition.checks().stream().map(CheckConstraint::condition).toList());
-        this.missingValues = definition.padRow(new Object[0]);
+        this.missingValues = PackedRow.of(definition.padRow(new Object[0]));
         definition.localIndexes().forEach(index -> localIndexes.add(new LocalIndex(this, index)));
     }
 
@@ -92,54 +94,66 @@ final class CompiledTable {
         return StorageKeys.forRow(shardId, definition.storageId(), primaryKeyPrefix);
     }
 
-    /** Reverses {@link TableRow#compact}. */
-    TableRow expandRow(TableRow row, StatementContext context) {
-        return row.isCompact() ? decodeRow(row.key(), row.encoded(), context) : row;
+    /** Sets {@code key} to the primary key of this table that consists of {@code columns} of {@code row}. */
+    void computeKey(int shardId, PackedRow row, int[] columns, RowKey key) {
+        ByteWriter output = key.start(shardId, definition.storageId());
+        for (int column : columns) {
+
+            KeyCodec.writeField(output, row, column);
+        }
     }
 
-    /** Decodes a row within the memory allowance of the statement. */
-    TableRow decodeRow(ByteKey key, byte[] encoded, StatementContext context) {
-        context.execution().checkBufferBytes(HEAP_BYTES_PER_ROW_BYTE * encoded.length);
-        return decodeRow(key, encoded);
+    /** Makes {@code target} refer to {@code stored}, within the memory allowance of the statement. */
+    void loadRow(ByteSlice stored, TableRow target, StatementContext context) {
+        context.execution().checkBufferBytes(HEAP_BYTES_PER_ROW_BYTE * stored.length());
+        target.wrapStored(stored, missingValues);
     }
 
-    TableRow decodeRow(ByteKey key, byte[] encoded) {
-        Object[] values = missingValues.clone();
-        RowCodec.decodeInto(encoded, 0, encoded.length, null, values);
-        return new TableRow(key, encoded, values);
+    /** Loads the row with the key that {@code target} has, or returns false if there is none. */
+    boolean fetchRow(TableRow target, StatementContext context) {
+        ByteSlice stored = context.rows().get(target.key());
+        if (stored != null) {
+            loadRow(stored, target, context);
+        }
+        return stored != null;
     }
 
-    /** Like {@link #createRow}, but reports a reference across shards in preference to a second shard key value. */
-    TableRow createUpdatedRow(TableRow before, Object[] values, StatementContext context) {
-        for (Reference reference : incomingReferences) {
-            if (!reference.isLocal()
-                    && !Arrays.equals(
-                            KeyCodec.encodeColumns(before.values(), primaryKey),
-                            KeyCodec.encodeColumns(values, primaryKey))) {
-                throw ConstraintErrors.createReferencedAcrossShards(reference);
+    /** Like {@link #completeRow}, but reports a reference across shards in preference to a second shard key value. */
+    void completeUpdatedRow(TableRow before, TableRow after, StatementContext context) {
+        computeKey(context.shardId(), after.fields(), primaryKey, after.key());
+        if (!before.key().hasSameBytes(after.key())) {
+            for (Reference reference : incomingReferences) {
+                if (!reference.isLocal()) {
+                    throw ConstraintErrors.createReferencedAcrossShards(reference);
+                }
             }
         }
-        return createRow(values, context);
+        checkRow(after, context);
     }
 
-    /** Checks {@code values} against the single-row constraints and the statement's shard key, and encodes them. */
-    TableRow createRow(Object[] values, StatementContext context) {
+    /** Sets the key of a new row, and checks the row against the single-row constraints and the statement's shard key. */
+    void completeRow(TableRow row, StatementContext context) {
+        computeKey(context.shardId(), row.fields(), primaryKey, row.key());
+        checkRow(row, context);
+    }
+
+    private void checkRow(TableRow row, StatementContext context) {
+        PackedRow fields = row.fields();
         for (int column : notNullColumns) {
-            if (values[column] == null) {
-                throw ConstraintErrors.createNotNullViolation(definition, column, values, context);
+            if (fields.isNull(column)) {
+                throw ConstraintErrors.createNotNullViolation(
+                        definition, column, fields.decodeFields(), context.getTimeZone());
             }
         }
         for (int index = 0; index < checks.length; index++) {
-            if (checks[index].evaluate(values, context) instanceof Boolean satisfied && !satisfied) {
+            if (checks[index].evaluate(fields, context) instanceof Boolean satisfied && !satisfied) {
                 throw ConstraintErrors.createCheckViolation(
-                        definition, definition.checks().get(index), values, context);
+                        definition, definition.checks().get(index), fields.decodeFields(), context.getTimeZone());
             }
         }
-        byte[] key = KeyCodec.encodeColumns(values, primaryKey);
-        context.checkShardKey(key);
-        SizeLimit.KEY.check(key.length);
-        byte[] encoded = RowCodec.encode(values);
-        SizeLimit.ROW.check(encoded.length);
-        return new TableRow(new ByteKey(createStorageKey(context.shardId(), key)), encoded, values);
+        if (!context.isUnderShardKey(row.key())) {
+            throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
+        }
+        SizeLimit.KEY.check(row.key().suffixLength());
     }
 }

@@ -1,6 +1,7 @@
 package io.lockstep.shard.execution;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.protocol.shard.StatementOptions;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the statements of one request against a transaction's write set. It touches nothing else that is mutable, so it
- * can run on any thread. A failed statement is undone and ends the run.
+ * can run on any thread. A failed statement is undone and ends the run. It can be reused for another request.
  */
 public final class Execution implements RowTask {
     private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
@@ -31,39 +32,65 @@ public final class Execution implements RowTask {
     /** A result is encoded in chunks, and then copied. */
     private static final int HEAP_BYTES_PER_RESULT_BYTE = 2;
 
-    private final int shardId;
-    private final int shardCount;
-    private final Operation.Execute operation;
-    private final List<CompiledPlan> plans;
-    private final WriteSet writeSet;
-    private final RandomGenerator random;
     private final RandomGenerator secretRandom;
-    private final int firstStatementIndex;
-    private final List<StatementResult> results = new ArrayList<>();
-    private final List<RemoteReference> remoteReferences = new ArrayList<>();
+    private final StatementContext context = new StatementContext(this);
+    private final RowWriter rowWriter = new RowWriter(this, context);
+    private RemoteReferences remoteReferences = new RemoteReferences(context);
+    private int shardId;
+    private int shardCount;
+    private Operation.@Nullable Execute operation;
+    private List<CompiledPlan> plans = List.of();
+    private @Nullable WriteSet writeSet;
+    private long randomSeed;
+    private @Nullable RandomGenerator random;
+    private int firstStatementIndex;
+    private List<StatementResult> results = List.of();
     private @Nullable SqlError error;
     private long resultBytes;
-    private long memoryAllowanceBytes = Long.MAX_VALUE;
+    private long memoryAllowanceBytes;
     private boolean countsBuffers;
     private long requiredBytes;
     private boolean isFinished;
 
-    public Execution(
+    public Execution(RandomGenerator secretRandom) {
+        this.secretRandom = secretRandom;
+    }
+
+    /** Starts a request. Nothing may use this object for the previous one any more. */
+    public void start(
             int shardId,
             int shardCount,
             Operation.Execute operation,
             List<CompiledPlan> plans,
             WriteSet writeSet,
-            long randomSeed,
-            RandomGenerator secretRandom) {
+            long randomSeed) {
+        checkState(this.operation == null, "the execution has not been cleared");
         this.shardId = shardId;
         this.shardCount = shardCount;
         this.operation = operation;
         this.plans = plans;
         this.writeSet = writeSet;
-        this.random = new SplittableRandom(randomSeed);
-        this.secretRandom = secretRandom;
-        this.firstStatementIndex = writeSet.statementCount();
+        this.randomSeed = randomSeed;
+        firstStatementIndex = writeSet.statementCount();
+        results = new ArrayList<>(plans.size());
+        resultBytes = 0;
+        requiredBytes = 0;
+        isFinished = false;
+        setMemoryAllowance(Long.MAX_VALUE, /* includesBuffers= */ false);
+    }
+
+    /** Drops all references to the request. */
+    public void clear() {
+        operation = null;
+        plans = List.of();
+        writeSet = null;
+        random = null;
+        results = List.of();
+        error = null;
+        remoteReferences.retainStatements(0);
+        if (remoteReferences.hasLargeBuffers()) {
+            remoteReferences = new RemoteReferences(context);
+        }
     }
 
     /** Limits the heap in later runs, for the whole write set, the results and, if {@code includesBuffers}, the rows read. */
@@ -95,20 +122,10 @@ public final class Execution implements RowTask {
     @Override
     public boolean run(RowReader source) {
         truncate(0);
-        writeSet.startRequest();
+        writeSet().startRun(source, memoryAllowanceBytes);
         resultBytes = 0;
-        writeSet.setHeapAllowance(memoryAllowanceBytes);
-        RowReader rows = writeSet.applyTo(source);
         try {
-            for (int index = 0; index < plans.size(); index++) {
-                StatementContext context = new StatementContext(this, rows);
-                writeSet.startStatement();
-                plans.get(index).run(operation.calls().get(index), context);
-                results.add(context.toResult());
-            }
-            checkState(
-                    operation.mode() != Operation.Mode.COMMIT || !writeSet.hasOpenStatement(),
-                    "commit within a statement");
+            runStatements(requireNonNull(operation));
         } catch (WouldBlockException e) {
             truncate(0);
             return false;
@@ -122,9 +139,26 @@ public final class Execution implements RowTask {
             failAt(
                     results.size(),
                     new SqlError(SqlState.INTERNAL_ERROR, "internal error on shard " + shardId + ": " + e));
+        } finally {
+            context.clear();
+            writeSet().finishRun();
         }
         isFinished = true;
         return true;
+    }
+
+    private void runStatements(Operation.Execute request) {
+        for (int index = 0; index < plans.size(); index++) {
+            Operation.Call call = request.calls().get(index);
+            writeSet().startStatement();
+            context.setParameters(call.parameters(), call.parametersOffset(), call.parametersLength());
+            plans.get(index).run(call, context);
+            results.add(context.takeResult());
+        }
+        if (request.mode() == Operation.Mode.COMMIT) {
+            checkState(!writeSet().hasOpenStatement(), "commit within a statement");
+            writeSet().prepareCommit();
+        }
     }
 
     @Override
@@ -140,13 +174,11 @@ public final class Execution implements RowTask {
     }
 
     private void truncate(int statementCount) {
-        writeSet.rollbackTo(firstStatementIndex + statementCount);
+        writeSet().rollbackTo(firstStatementIndex + statementCount);
         while (results.size() > statementCount) {
             results.removeLast();
         }
-        while (!remoteReferences.isEmpty() && remoteReferences.getLast().statementIndex() >= statementCount) {
-            remoteReferences.removeLast();
-        }
+        remoteReferences.retainStatements(statementCount);
     }
 
     public List<StatementResult> results() {
@@ -158,7 +190,7 @@ public final class Execution implements RowTask {
     }
 
     /** Returns the parent rows on other shards that the successful statements need, in statement order. */
-    public List<RemoteReference> remoteReferences() {
+    public RemoteReferences remoteReferences() {
         return remoteReferences;
     }
 
@@ -176,7 +208,9 @@ public final class Execution implements RowTask {
     }
 
     private void checkAllowance(long bufferBytes) {
-        long heapBytes = bufferBytes + HEAP_BYTES_PER_RESULT_BYTE * resultBytes + writeSet.estimateHeapBytes();
+        long heapBytes = bufferBytes
+                + HEAP_BYTES_PER_RESULT_BYTE * resultBytes
+                + writeSet().estimateHeapBytes();
         if (heapBytes > memoryAllowanceBytes) {
             requiredBytes = heapBytes;
             throw new WouldBlockException();
@@ -192,18 +226,25 @@ public final class Execution implements RowTask {
     }
 
     List<byte[]> shardKeys() {
-        return operation.shardKeys();
+        return requireNonNull(operation).shardKeys();
     }
 
     StatementOptions options() {
-        return operation.options();
+        return requireNonNull(operation).options();
     }
 
     WriteSet writeSet() {
-        return writeSet;
+        return requireNonNull(writeSet);
+    }
+
+    RowWriter rowWriter() {
+        return rowWriter;
     }
 
     RandomGenerator random() {
+        if (random == null) {
+            random = new SplittableRandom(randomSeed);
+        }
         return random;
     }
 

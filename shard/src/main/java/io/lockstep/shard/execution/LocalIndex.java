@@ -1,20 +1,19 @@
 package io.lockstep.shard.execution;
 
-import static java.util.Objects.requireNonNull;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.shard.state.KeyValue;
-import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.shard.change.ChangeBuffer;
+import io.lockstep.shard.change.RowKey;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import io.lockstep.storage.PackedRow;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,79 +40,118 @@ final class LocalIndex {
 
     /** Returns whether there is an entry under the statement's shard key value. */
     boolean isBuilt(StatementContext context) {
-        List<byte[]> found = new ArrayList<>(1);
+        boolean[] hasEntry = {false};
         byte[] prefix = createStorageKey(context, context.shardKey());
-        context.rows().scan(prefix, KeyCodec.prefixEnd(prefix), false, (key, _) -> !found.add(key));
-        return !found.isEmpty();
+        context.rows().scan(prefix, KeyCodec.prefixEnd(prefix), false, _ -> {
+            hasEntry[0] = true;
+            return false;
+        });
+        return hasEntry[0];
     }
 
     void buildIfMissing(StatementContext context) {
-        if (!isBuilt(context)) {
-            Queue<KeyValue> entries = new ArrayDeque<>();
-            long[] entryBytes = {0};
-            RowFinder.scanPrefix(table, context, context.shardKey(), row -> {
-                ByteKey key = createEntryKey(context, row);
-                byte[] primaryKey = row.copyPrimaryKey();
-                entryBytes[0] += WriteSet.computeSizeBytes(key, null, primaryKey);
-                SizeLimit.TRANSACTION.check(entryBytes[0]);
-                context.execution().checkBufferBytes(entryBytes[0]);
-                return entries.add(new KeyValue(key.bytes(), primaryKey));
-            });
-            for (KeyValue entry = entries.poll(); entry != null; entry = entries.poll()) {
-                context.execution().writeSet().put(new ByteKey(entry.key()), null, entry.value());
-            }
+        if (isBuilt(context)) {
+            return;
         }
+        RowKey entryKey = context.scratchKey;
+        ChangeBuffer entries = new ChangeBuffer();
+        long[] entryBytes = {0};
+        RowFinder.scanPrefix(table, context, context.shardKey(), row -> {
+            computeEntryKey(context, row, entryKey);
+            entryBytes[0] += WriteSet.computeSizeBytes(entryKey, null, row.key().getSuffix());
+            SizeLimit.TRANSACTION.check(entryBytes[0]);
+            context.execution().checkBufferBytes(entryBytes[0]);
+            entries.add(entryKey, null, row.key().getSuffix());
+            return true;
+        });
+        ByteSlice primaryKey = new ByteSlice();
+        entries.drainChanges(entry -> {
+            entryKey.setToChange(context.shardId(), entry);
+            context.execution().writeSet().put(entryKey, null, entry.getAfter(primaryKey));
+        });
     }
 
-    void scan(StatementContext context, byte[] from, byte[] to, boolean reverse, Predicate<TableRow> visitor) {
-        context.rows()
-                .scan(
-                        createStorageKey(context, from),
-                        createStorageKey(context, to),
-                        reverse,
-                        (_, primaryKey) -> visitor.test(requireNonNull(
-                                RowFinder.getRow(table, context, primaryKey), "indexed row is missing")));
+    /** Loads the row of each entry into {@code target}, until {@code visitor} returns false. */
+    void scan(
+            StatementContext context,
+            byte[] from,
+            byte[] to,
+            boolean reverse,
+            TableRow target,
+            Predicate<TableRow> visitor) {
+        context.rows().scan(createStorageKey(context, from), createStorageKey(context, to), reverse, entry -> {
+            ByteSlice primaryKey = entry.getValue();
+            target.key()
+                    .start(context.shardId(), table.definition().storageId())
+                    .writeBytes(primaryKey.array(), primaryKey.offset(), primaryKey.length());
+            checkState(table.fetchRow(target, context), "a row of index %s is missing", definition.name());
+            return visitor.test(target);
+        });
     }
 
-    /** Returns a stored row that {@code values} would duplicate, or null. */
-    @Nullable
-    TableRow findConflict(StatementContext context, Object[] values) {
-        if (!definition.isUnique() || order.stream().anyMatch(key -> values[key.column()] == null)) {
-            return null;
+    /** Loads a stored row that {@code row} would duplicate into {@code target}, or returns false if there is none. */
+    boolean findConflict(StatementContext context, PackedRow row, TableRow target) {
+        if (!definition.isUnique() || order.stream().anyMatch(key -> row.isNull(key.column()))) {
+            return false;
         }
-        List<TableRow> found = new ArrayList<>(1);
-        byte[] prefix = encodeKeys(values);
-        scan(context, prefix, KeyCodec.prefixEnd(prefix), false, row -> !found.add(row));
-        return found.isEmpty() ? null : found.getFirst();
+        ByteWriter keys = new ByteWriter();
+        writeSortKeys(order, row, keys);
+        byte[] prefix = keys.toByteArray();
+        boolean[] hasConflict = {false};
+        scan(context, prefix, KeyCodec.prefixEnd(prefix), false, target, _ -> {
+            hasConflict[0] = true;
+            return false;
+        });
+        return hasConflict[0];
     }
 
     /** Replaces the entry of {@code before} by that of {@code after}, and enforces uniqueness. */
     void update(StatementContext context, @Nullable TableRow before, @Nullable TableRow after) {
-        if (before != null && after != null && createEntryKey(context, before).equals(createEntryKey(context, after))) {
+        if (before != null && after != null && hasSameEntry(context, before, after)) {
             return;
         }
         WriteSet writeSet = context.execution().writeSet();
+        RowKey entryKey = context.scratchKey;
         if (before != null) {
-            writeSet.put(createEntryKey(context, before), before.copyPrimaryKey(), null);
+            computeEntryKey(context, before, entryKey);
+            writeSet.put(entryKey, before.key().getSuffix(), null);
         }
         if (after != null) {
-            if (findConflict(context, after.values()) != null) {
+            if (findConflict(context, after.fields(), context.scannedRow)) {
                 throw ConstraintErrors.createUniqueViolation(
-                        table.definition(), definition.name(), definition.getColumns(), after.values(), context);
+                        table.definition(),
+                        definition.name(),
+                        definition.getColumns(),
+                        after.fields().decodeFields(),
+                        context.getTimeZone());
             }
-            SizeLimit.KEY.check(encodeKeys(after.values()).length);
-            writeSet.put(createEntryKey(context, after), null, after.copyPrimaryKey());
+            computeEntryKey(context, after, entryKey);
+            SizeLimit.KEY.check(
+                    entryKey.suffixLength() - Integer.BYTES - after.key().suffixLength());
+            writeSet.put(entryKey, null, after.key().getSuffix());
         }
     }
 
-    private ByteKey createEntryKey(StatementContext context, TableRow row) {
-        return new ByteKey(createStorageKey(context, Bytes.concat(encodeKeys(row.values()), row.copyPrimaryKey())));
+    private boolean hasSameEntry(StatementContext context, TableRow before, TableRow after) {
+        computeEntryKey(context, before, context.scratchKey);
+        computeEntryKey(context, after, context.scannedRow.key());
+        return context.scratchKey.hasSameBytes(context.scannedRow.key());
     }
 
-    private byte[] encodeKeys(Object[] values) {
-        ByteWriter output = new ByteWriter();
-        order.forEach(key -> KeyCodec.writeValue(output, values[key.column()], key.descending(), key.nullsFirst()));
-        return output.toByteArray();
+    private void computeEntryKey(StatementContext context, TableRow row, RowKey target) {
+        ByteWriter output = target.start(
+                context.shardId(),
+                StorageKeys.getIndexKeySpace(table.definition().storageId()));
+        output.writeInt(definition.id());
+        writeSortKeys(order, row.fields(), output);
+        output.writeBytes(row.key().array(), RowKey.SUFFIX_OFFSET, row.key().suffixLength());
+    }
+
+    static void writeSortKeys(List<SortKey> keys, PackedRow row, ByteWriter output) {
+        for (SortKey key : keys) {
+            KeyCodec.writeField(
+                    output, row.array(), row.getFieldOffset(key.column()), key.descending(), key.nullsFirst());
+        }
     }
 
     private byte[] createStorageKey(StatementContext context, byte[] keys) {

@@ -6,9 +6,9 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.RowCountClause;
+import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ final class QueryRunner implements CompiledPlan.Runner {
     private final List<SortKey> order;
     private final @Nullable Evaluator limit;
     private final @Nullable Evaluator offset;
-    private final Evaluator[] outputs;
+    private final PackedExpression[] outputs;
 
     QueryRunner(CompiledTable table, ScanQuery query) {
         this.table = table;
@@ -34,13 +34,12 @@ final class QueryRunner implements CompiledPlan.Runner {
         this.order = query.order();
         this.limit = query.limit() == null ? null : ExpressionCompiler.compile(query.limit());
         this.offset = query.offset() == null ? null : ExpressionCompiler.compile(query.offset());
-        this.outputs = ExpressionCompiler.compileAll(query.outputs());
+        this.outputs = PackedExpression.compileAll(query.outputs());
     }
 
     @Override
     public void run(Operation.Call call, StatementContext context) {
-        context.setParameters(call.decodeParameters());
-        context.setShardKey(context.execution().shardKeys().getFirst());
+        context.selectFirstShardKey();
         long maxRowCount = RowCountClause.LIMIT.evaluate(limit, context);
         long[] rowNumber = {-RowCountClause.OFFSET.evaluate(offset, context)};
         if (maxRowCount == 0) {
@@ -49,7 +48,7 @@ final class QueryRunner implements CompiledPlan.Runner {
         findInOrder(context, LongMath.saturatedSubtract(maxRowCount, rowNumber[0]), row -> {
             if (++rowNumber[0] > 0) {
                 context.countRow();
-                context.addResultRow(outputs, row.values());
+                context.addResultRow(outputs, row.fields());
             }
             return rowNumber[0] < maxRowCount;
         });
@@ -60,35 +59,31 @@ final class QueryRunner implements CompiledPlan.Runner {
             finder.find(context, visitor);
             return;
         }
-        NavigableMap<byte[], TableRow> sorted = new TreeMap<>(Arrays::compareUnsigned);
+        NavigableMap<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
         long[] rowBytes = {0};
         long[] sortKeyBytes = {0};
+        ByteWriter sortKey = new ByteWriter();
         finder.find(context, row -> {
-            byte[] sortKey = encodeSortKey(row);
-            rowBytes[0] += row.estimateBytes();
-            sortKeyBytes[0] += SORT_ENTRY_BYTES + sortKey.length;
-            sorted.put(sortKey, row.compact(rowBytes[0]));
+            LocalIndex.writeSortKeys(order, row.fields(), sortKey);
+            sortKey.writeBytes(row.key().array(), 0, row.key().length());
+            rowBytes[0] += RowCollector.ROW_OVERHEAD_BYTES + row.stored().length();
+            sortKeyBytes[0] += SORT_ENTRY_BYTES + sortKey.size();
+            sorted.put(sortKey.takeBytes(), row.stored().toByteArray());
             if (sorted.size() > neededRowCount) {
-                Map.Entry<byte[], TableRow> last = sorted.pollLastEntry();
-                rowBytes[0] -= last.getValue().estimateBytes();
+                Map.Entry<byte[], byte[]> last = sorted.pollLastEntry();
+                rowBytes[0] -= RowCollector.ROW_OVERHEAD_BYTES + last.getValue().length;
                 sortKeyBytes[0] -= SORT_ENTRY_BYTES + last.getKey().length;
             }
             SizeLimit.RESULT.check(rowBytes[0]);
             context.execution().checkBufferBytes(rowBytes[0] + sortKeyBytes[0]);
             return true;
         });
+        TableRow row = context.scannedRow;
         while (!sorted.isEmpty()) {
-            if (!visitor.test(table.expandRow(sorted.pollFirstEntry().getValue(), context))) {
+            table.loadRow(row.stored().wrap(sorted.pollFirstEntry().getValue()), row, context);
+            if (!visitor.test(row)) {
                 return;
             }
         }
-    }
-
-    private byte[] encodeSortKey(TableRow row) {
-        ByteWriter sortKey = new ByteWriter();
-        order.forEach(
-                key -> KeyCodec.writeValue(sortKey, row.values()[key.column()], key.descending(), key.nullsFirst()));
-        sortKey.writeBytes(row.key().bytes());
-        return sortKey.toByteArray();
     }
 }

@@ -1,38 +1,38 @@
 package io.lockstep.shard.execution;
 
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.List;
+import static java.util.Objects.requireNonNull;
 
-/** Buffers the rows that a statement must have read before it writes or sorts them, within a size limit. */
+import io.lockstep.shard.change.ChangeBuffer;
+import java.util.function.Consumer;
+
+/** Buffers the rows that a statement must have read before it writes them, within a size limit. */
 final class RowCollector {
+    static final int ROW_OVERHEAD_BYTES = 64;
 
-    private final List<TableRow> rows = new ArrayList<>(1);
-    private final Execution execution;
+    private final ChangeBuffer rows = new ChangeBuffer();
+    private final StatementContext context;
     private long sizeBytes;
-    private long keyBytes;
 
-    RowCollector(Execution execution) {
-        this.execution = execution;
+    RowCollector(StatementContext context) {
+        this.context = context;
     }
 
-    /** Adds {@code row} and returns true, so that it can serve as a visitor. */
+    /** Copies {@code row} and returns true, so that it can serve as a visitor. */
     boolean add(TableRow row) {
-        sizeBytes += row.estimateBytes();
+        sizeBytes += ROW_OVERHEAD_BYTES + row.stored().length();
         SizeLimit.RESULT.check(sizeBytes);
-        keyBytes += row.key().bytes().length;
-        execution.checkBufferBytes(sizeBytes + keyBytes);
-        return rows.add(row.compact(sizeBytes));
+        context.execution().checkBufferBytes(rows.getSizeBytes() + row.stored().length());
+        rows.add(row.key(), null, row.stored());
+        return true;
     }
 
-    int getRowCount() {
-        return rows.size();
-    }
-
-    /** Returns the rows. Those of a large buffer are decoded on access. */
-    List<TableRow> listRows(CompiledTable table, StatementContext context) {
-        return rows.isEmpty() || !rows.getLast().isCompact()
-                ? rows
-                : Lists.transform(rows, row -> table.expandRow(row, context));
+    /** Loads each row into the context's {@code existingRow}, and runs {@code action}. */
+    void forEachRow(CompiledTable table, Consumer<StatementContext> action) {
+        TableRow row = context.existingRow;
+        rows.drainChanges(change -> {
+            row.key().setToChange(context.shardId(), change);
+            table.loadRow(requireNonNull(change.getAfter(row.stored())), row, context);
+            action.accept(context);
+        });
     }
 }

@@ -1,77 +1,56 @@
 package io.lockstep.shard.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.CompiledTable.Reference;
+import io.lockstep.shard.execution.DeferredActions.Kind;
 import io.lockstep.sql.catalog.ForeignKey;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.KeyCodec;
-import java.util.ArrayList;
+import io.lockstep.storage.PackedRow;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the rows of one statement with their index entries. As in PostgreSQL, uniqueness is checked row by row and
+ * Writes the rows of a statement with their index entries. As in PostgreSQL, uniqueness is checked row by row and
  * foreign keys at the end of the statement, which may take several calls.
  */
 final class RowWriter {
-    /** A row of {@code table} that is a child or a parent in {@code reference}. Null {@code values} are decoded on demand. */
-    private record RelatedRow(
-            Reference reference,
-            CompiledTable table,
-            ByteKey key,
-            byte[] encoded,
-            Object @Nullable [] values,
-            boolean cascades) {
-        RelatedRow(Reference reference, CompiledTable table, TableRow row, boolean cascades) {
-            this(reference, table, row.key(), row.encoded(), row.values(), cascades);
-        }
-
-        /** Keeps only the bytes that the write set also holds and accounts for. */
-        RelatedRow withoutValues() {
-            return new RelatedRow(reference, table, key, encoded, null, cascades);
-        }
-
-        Object[] getValues() {
-            return values != null ? values : table.decodeRow(key, encoded).values();
-        }
-    }
-
-    /** The referential actions and checks that wait for the end of the statement. */
-    static final class DeferredActions {
-        private final List<RelatedRow> addedChildren = new ArrayList<>();
-        private final List<RelatedRow> removedParents = new ArrayList<>();
-    }
-
+    private final Execution execution;
     private final StatementContext context;
-    private final WriteSet writeSet;
-    private final DeferredActions deferred = new DeferredActions();
 
-    RowWriter(StatementContext context) {
+    RowWriter(Execution execution, StatementContext context) {
+        this.execution = execution;
         this.context = context;
-        this.writeSet = context.execution().writeSet();
     }
 
     /** Inserts {@code after}, in place of {@code before} if that is not null. */
     void write(CompiledTable table, @Nullable TableRow before, TableRow after) {
-        if (before != null && before.key().equals(after.key())) {
+        long position;
+        if (before != null && before.key().hasSameBytes(after.key())) {
             updateIndexes(table, before, after);
-            writeSet.put(after.key(), before.encoded(), after.encoded());
+            position = execution.writeSet().put(after.key(), before.stored(), after.stored());
         } else {
             if (context.rows().get(after.key()) != null) {
                 Table definition = table.definition();
                 throw ConstraintErrors.createUniqueViolation(
-                        definition, definition.primaryKeyName(), definition.primaryKey(), after.values(), context);
+                        definition,
+                        definition.primaryKeyName(),
+                        definition.primaryKey(),
+                        after.fields().decodeFields(),
+                        context.getTimeZone());
             }
             updateIndexes(table, before, after);
             if (before != null) {
                 removeKey(table, before, false);
             }
-            writeSet.put(after.key(), null, after.encoded());
+            position = execution.writeSet().put(after.key(), null, after.stored());
         }
         for (Reference reference : table.outgoingReferences()) {
             if (needsParent(reference, before, after)) {
-                deferred.addedChildren.add(new RelatedRow(reference, table, after, false));
+                getActions().add(Kind.REQUIRE_PARENT, reference, position);
             }
         }
     }
@@ -83,39 +62,37 @@ final class RowWriter {
 
     /** Ends a call that is not the statement's last. Only the children whose parent may still follow stay unchecked. */
     void suspendStatement() {
-        deferred.addedChildren.removeIf(child -> !isParentMissing(child.reference(), child.getValues()));
-        deferred.addedChildren.replaceAll(RelatedRow::withoutValues);
-        deferred.removedParents.replaceAll(RelatedRow::withoutValues);
-        writeSet.suspendStatement(deferred);
+        DeferredActions actions = getActions();
+        actions.removeIf(
+                actions.countBefore(execution.writeSet().getPartStart()),
+                index -> actions.getKind(index) == Kind.REQUIRE_PARENT && !isParentMissing(index));
+        execution.writeSet().suspendStatement();
     }
 
     void finishStatement() {
-        List<DeferredActions> earlierParts = writeSet.listDeferredActions();
-        for (int i = 0; i < earlierParts.size(); i++) {
-            deferred.addedChildren.addAll(earlierParts.get(i).addedChildren);
-            deferred.removedParents.addAll(earlierParts.get(i).removedParents);
-        }
-        // A cascade appends to the list.
-        for (int i = 0; i < deferred.removedParents.size(); i++) {
-            RelatedRow parent = deferred.removedParents.get(i);
-            if (parent.cascades()) {
-                findChildren(parent, Integer.MAX_VALUE)
-                        .forEach(child -> delete(parent.reference().child(), child));
+        DeferredActions actions = getActions();
+        int startIndex = actions.countBefore(execution.writeSet().getStatementStart());
+        // A cascade appends actions.
+        for (int index = startIndex; index < actions.size(); index++) {
+            if (actions.getKind(index) == Kind.DELETE_CHILDREN) {
+                deleteChildren(index);
             }
         }
-        for (RelatedRow parent : deferred.removedParents) {
-            if (!parent.cascades()
-                    && (parent.reference().definition().restrictsUpdate()
-                            || context.rows().get(parent.key()) == null)
-                    && !findChildren(parent, 1).isEmpty()) {
-                throw ConstraintErrors.createStillReferenced(parent.reference(), parent.getValues(), context);
+        for (int index = startIndex; index < actions.size(); index++) {
+            if (actions.getKind(index) == Kind.FORBID_CHILDREN) {
+                checkHasNoChildren(index);
             }
         }
-        for (RelatedRow child : deferred.addedChildren) {
-            if (isParentMissing(child.reference(), child.getValues())) {
-                throw ConstraintErrors.createMissingParent(child.reference(), child.getValues(), context);
+        for (int index = startIndex; index < actions.size(); index++) {
+            if (actions.getKind(index) == Kind.REQUIRE_PARENT && isParentMissing(index)) {
+                throw ConstraintErrors.createMissingParent(
+                        actions.getReference(index), context.relatedRow.fields().decodeFields(), context.getTimeZone());
             }
         }
+    }
+
+    private DeferredActions getActions() {
+        return execution.writeSet().deferredActions();
     }
 
     private void updateIndexes(CompiledTable table, @Nullable TableRow before, @Nullable TableRow after) {
@@ -126,68 +103,93 @@ final class RowWriter {
     }
 
     private void removeKey(CompiledTable table, TableRow row, boolean isDeletion) {
-        writeSet.put(row.key(), row.encoded(), null);
+        long position = execution.writeSet().put(row.key(), row.stored(), null);
         for (Reference reference : table.incomingReferences()) {
             if (!reference.isLocal()) {
                 throw ConstraintErrors.createReferencedAcrossShards(reference);
             }
             boolean cascades = isDeletion && reference.definition().onDelete() == ForeignKey.DeleteAction.CASCADE;
-            deferred.removedParents.add(new RelatedRow(reference, table, row, cascades));
+            getActions().add(cascades ? Kind.DELETE_CHILDREN : Kind.FORBID_CHILDREN, reference, position);
         }
     }
 
     private static boolean needsParent(Reference reference, @Nullable TableRow before, TableRow after) {
         boolean changed = false;
         for (int column : reference.columns()) {
-            if (after.values()[column] == null) {
+            if (after.fields().isNull(column)) {
                 return false;
             }
-            changed |= before == null || !after.values()[column].equals(before.values()[column]);
+            changed |= before == null || !after.fields().isFieldIdentical(column, before.fields(), column);
         }
         return changed;
     }
 
-    /** Returns whether this shard should have the parent, but does not. Other shards are asked after the request has run. */
-    private boolean isParentMissing(Reference reference, Object[] childRow) {
-        Execution execution = context.execution();
+    /**
+     * Loads the child into the context's {@code relatedRow}, and returns whether this shard should have its parent, but
+     * does not. Other shards are asked after the request has run.
+     */
+    private boolean isParentMissing(int actionIndex) {
+        Reference reference = getActions().getReference(actionIndex);
+        long position = getActions().getPosition(actionIndex);
+        RowChangeCursor change = execution.writeSet().readChange(position);
+        PackedRow child = context.relatedRow.fields().wrap(change.bytes(), change.afterOffset(), change.afterLength());
         int parentShardId = reference.isLocal()
                 ? context.shardId()
-                : KeyCodec.partitionOfValue(childRow[reference.columns()[0]], execution.shardCount());
-        ByteKey key = new ByteKey(reference
-                .parent()
-                .createStorageKey(parentShardId, KeyCodec.encodeColumns(childRow, reference.columns())));
-        if (parentShardId != context.shardId()) {
-            execution
-                    .remoteReferences()
-                    .add(new RemoteReference(
-                            execution.results().size(),
-                            reference.child().definition(),
-                            parentShardId,
-                            key,
-                            () -> ConstraintErrors.createMissingParent(reference, childRow, context)
-                                    .error()));
-            return false;
+                : context.computeShardId(child, reference.columns()[0]);
+        RowKey parentKey = context.scratchKey;
+        reference.parent().computeKey(parentShardId, child, reference.columns(), parentKey);
+        if (parentShardId == context.shardId()) {
+            return !context.rows().contains(parentKey);
         }
-        return !context.rows().contains(key);
+        execution.remoteReferences().add(execution.results().size(), reference, position, parentKey);
+        return false;
+    }
+
+    private void deleteChildren(int actionIndex) {
+        Reference reference = getActions().getReference(actionIndex);
+        RowCollector children = new RowCollector(context);
+        scanChildren(reference, loadRemovedParent(actionIndex), children::add);
+        children.forEachRow(reference.child(), _ -> delete(reference.child(), context.existingRow));
+    }
+
+    private void checkHasNoChildren(int actionIndex) {
+        Reference reference = getActions().getReference(actionIndex);
+        TableRow parent = loadRemovedParent(actionIndex);
+        if (reference.definition().restrictsUpdate() || context.rows().get(parent.key()) == null) {
+            scanChildren(reference, parent, _ -> {
+                throw ConstraintErrors.createStillReferenced(
+                        reference, parent.fields().decodeFields(), context.getTimeZone());
+            });
+        }
+    }
+
+    private TableRow loadRemovedParent(int actionIndex) {
+        RowChangeCursor change = execution.writeSet().readChange(getActions().getPosition(actionIndex));
+        TableRow parent = context.relatedRow;
+        parent.key().setToChange(context.shardId(), change);
+        getActions()
+                .getReference(actionIndex)
+                .parent()
+                .loadRow(requireNonNull(change.getBefore(parent.stored())), parent, context);
+        return parent;
     }
 
     /** Scans the children under the longest prefix that their primary key shares with the foreign key. */
-    private List<TableRow> findChildren(RelatedRow parent, int maxRowCount) {
-        Object[] parentValues = parent.getValues();
-        Reference reference = parent.reference();
+    private void scanChildren(Reference reference, TableRow parent, Predicate<TableRow> visitor) {
         int[] parentColumns = reference.parent().primaryKey();
         int mismatch = Arrays.mismatch(reference.columns(), reference.child().primaryKey());
-        byte[] prefix = KeyCodec.encodeColumns(
-                parentValues, mismatch < 0 ? parentColumns : Arrays.copyOf(parentColumns, mismatch));
-        byte[] parentKey = KeyCodec.encodeColumns(parentValues, parentColumns);
-        context.setShardKey(KeyCodec.encodeValue(parentValues[parentColumns[0]]));
-        RowCollector children = new RowCollector(context.execution());
-        RowFinder.scanPrefix(reference.child(), context, prefix, row -> {
-            if (Arrays.equals(KeyCodec.encodeColumns(row.values(), reference.columns()), parentKey)) {
-                children.add(row);
-            }
-            return children.getRowCount() < maxRowCount;
+        RowKey key = context.scratchKey;
+        reference
+                .child()
+                .computeKey(
+                        context.shardId(),
+                        parent.fields(),
+                        mismatch < 0 ? parentColumns : Arrays.copyOf(parentColumns, mismatch),
+                        key);
+        context.selectShardKey(parent.fields(), parentColumns[0]);
+        RowFinder.scanPrefix(reference.child(), context, key.getSuffix().toByteArray(), child -> {
+            reference.parent().computeKey(context.shardId(), child.fields(), reference.columns(), key);
+            return !key.hasSameBytes(parent.key()) || visitor.test(child);
         });
-        return children.listRows(reference.child(), context);
     }
 }

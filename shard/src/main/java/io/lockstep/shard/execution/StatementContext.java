@@ -1,12 +1,18 @@
 package io.lockstep.shard.execution;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Bytes;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.shard.change.RowKey;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.expression.Evaluator;
-import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.packed.PackedContext;
+import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.ImmutableKey;
+import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.PackedRows;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -15,26 +21,46 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
-/** What one statement reads, writes and returns. A statement runs its plan once per row of parameters. */
-final class StatementContext implements EvaluationContext {
+/**
+ * What one statement reads and returns, and the rows that it works on. A statement runs its plan once per row of
+ * parameters. An {@link Execution} reuses one context for all its statements.
+ */
+final class StatementContext extends PackedContext {
+    /** The input of expressions without columns. */
+    static final PackedRow NO_ROW = new PackedRow();
+
     private static final byte[] NO_BYTES = {};
 
     /** One growing buffer would need up to four times the size of a large result. */
     private static final int RESULT_CHUNK_BYTES = 128 << 10;
 
+    private static final int MIN_METERED_FIELD_BYTES = 256;
+
+    /** The stored row that the statement is updating or deleting. */
+    final TableRow existingRow = new TableRow();
+
+    final TableRow insertedRow = new TableRow();
+    final TableRow updatedRow = new TableRow();
+
+    /** The current row of a scan. Between scans it serves as a temporary. */
+    final TableRow scannedRow = new TableRow();
+
+    /** The row whose foreign key is being enforced. */
+    final TableRow relatedRow = new TableRow();
+
+    /** A key that no nested call needs. */
+    final RowKey scratchKey = new RowKey();
+
     private final Execution execution;
-    private final RowReader rows;
-    private @Nullable Object[] parameters = {};
+    private final ByteWriter shardKeyBuffer = new ByteWriter();
+    private final ByteWriter resultRows = new ByteWriter();
+    private final List<byte[]> resultChunks = new ArrayList<>();
     private byte[] shardKey = NO_BYTES;
-    private @Nullable ByteWriter resultRows;
-    private @Nullable List<byte[]> resultChunks;
     private long rowCount;
 
-    StatementContext(Execution execution, RowReader rows) {
+    StatementContext(Execution execution) {
         this.execution = execution;
-        this.rows = rows;
     }
 
     Execution execution() {
@@ -47,67 +73,120 @@ final class StatementContext implements EvaluationContext {
 
     /** Returns the rows including the transaction's own writes. */
     RowReader rows() {
-        return rows;
+        return execution.writeSet();
     }
 
     byte[] shardKey() {
         return shardKey;
     }
 
-    void setParameters(@Nullable Object[] values) {
-        parameters = values;
+    void selectFirstShardKey() {
+        shardKey = execution.shardKeys().getFirst();
     }
 
-    /** Confines the next run of the plan to {@code key}, which must be one of the request's shard keys. */
-    void setShardKey(byte[] key) {
-        if (!Arrays.equals(key, shardKey)
-                && Collections.binarySearch(execution.shardKeys(), key, Arrays::compareUnsigned) < 0) {
+    /** Confines the next run of the plan to {@code value}, which must be one of the request's shard keys or null. */
+    void selectShardKey(PackedExpression value) {
+        shardKeyBuffer.reset();
+        value.writeKey(NO_ROW, this, shardKeyBuffer);
+        if (trySelectBufferedShardKey()) {
+            return;
+        }
+        if (value.evaluate(NO_ROW, this) != null) {
             throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
         }
-        shardKey = key;
+        // A null matches no row and violates NOT NULL, under any shard key.
+        selectFirstShardKey();
     }
 
-    void checkShardKey(byte[] primaryKey) {
-        if (!isUnderShardKey(primaryKey)) {
-            throw new SqlException(ImmutableKey.SHARD_KEY_CHANGE);
+    /** Selects the shard key value of {@code row}, which the transaction has written. */
+    void selectShardKey(PackedRow row, int column) {
+        shardKeyBuffer.reset();
+        KeyCodec.writeField(shardKeyBuffer, row, column);
+        checkState(trySelectBufferedShardKey(), "a written row is outside the shard keys of the request");
+    }
+
+    int computeShardId(PackedRow row, int column) {
+        shardKeyBuffer.reset();
+        KeyCodec.writeField(shardKeyBuffer, row, column);
+        return KeyCodec.partitionOfHash(
+                KeyCodec.hash(shardKeyBuffer.array(), 0, shardKeyBuffer.size()), execution.shardCount());
+    }
+
+    private boolean trySelectBufferedShardKey() {
+        List<byte[]> keys = execution.shardKeys();
+        int index = keys.size() == 1
+                ? 0
+                : Collections.binarySearch(keys, shardKeyBuffer.toByteArray(), Arrays::compareUnsigned);
+        shardKey = index < 0 ? NO_BYTES : keys.get(index);
+        return Arrays.equals(shardKey, 0, shardKey.length, shardKeyBuffer.array(), 0, shardKeyBuffer.size());
+    }
+
+    boolean isUnderShardKey(RowKey rowKey) {
+        int end = Math.min(rowKey.length(), RowKey.SUFFIX_OFFSET + shardKey.length);
+        return Arrays.equals(rowKey.array(), RowKey.SUFFIX_OFFSET, end, shardKey, 0, shardKey.length);
+    }
+
+    /** Appends {@code value} to {@code output}, charges the work of a long copy, and returns the length. */
+    int writeField(PackedExpression value, PackedRow input, ByteWriter output) {
+        int start = output.size();
+        value.writeField(input, this, output);
+        int length = output.size() - start;
+        if (length >= MIN_METERED_FIELD_BYTES) {
+            WorkMeter.chargeWork(length);
         }
-    }
-
-    boolean isUnderShardKey(byte[] primaryKey) {
-        return Arrays.equals(primaryKey, 0, Math.min(primaryKey.length, shardKey.length), shardKey, 0, shardKey.length);
+        return length;
     }
 
     void countRow() {
         rowCount++;
     }
 
-    void addResultRow(Evaluator[] outputs, Object[] row) {
-        if (resultRows == null) {
-            resultRows = new ByteWriter();
-        }
-        int previousSize = resultRows.size();
-        PackedRows.append(resultRows, Evaluator.evaluateAll(outputs, row, this));
-        execution.addResultBytes(resultRows.size() - previousSize);
-        if (resultRows.size() >= RESULT_CHUNK_BYTES) {
-            if (resultChunks == null) {
-                resultChunks = new ArrayList<>();
+    void addResultRow(PackedExpression[] outputs, PackedRow row) {
+        int rowOffset = PackedRows.startRow(resultRows);
+        int countedBytes = 0;
+        for (PackedExpression output : outputs) {
+            int fieldBytes = writeField(output, row, resultRows);
+            if (fieldBytes >= MIN_METERED_FIELD_BYTES) {
+                execution.addResultBytes(fieldBytes);
+                countedBytes += fieldBytes;
             }
+        }
+        PackedRows.finishRow(resultRows, rowOffset);
+        execution.addResultBytes(resultRows.size() - rowOffset - countedBytes);
+        if (resultRows.size() >= RESULT_CHUNK_BYTES) {
             resultChunks.add(resultRows.takeBytes());
         }
     }
 
-    StatementResult toResult() {
-        byte[] lastChunk = resultRows == null ? NO_BYTES : resultRows.toByteArray();
-        if (resultChunks == null) {
-            return new StatementResult(rowCount, lastChunk);
+    /** Returns the result of the statement, and starts an empty one. */
+    StatementResult takeResult() {
+        byte[] packedRows = resultRows.size() == 0 ? NO_BYTES : resultRows.takeBytes();
+        if (!resultChunks.isEmpty()) {
+            resultChunks.add(packedRows);
+            packedRows = Bytes.concat(resultChunks.toArray(byte[][]::new));
+            resultChunks.clear();
         }
-        resultChunks.add(lastChunk);
-        return new StatementResult(rowCount, Bytes.concat(resultChunks.toArray(byte[][]::new)));
+        StatementResult result = packedRows.length == 0
+                ? StatementResult.ofRowCount(rowCount)
+                : new StatementResult(rowCount, packedRows);
+        rowCount = 0;
+        return result;
     }
 
-    @Override
-    public @Nullable Object getParameter(int index) {
-        return parameters[index];
+    /** Discards an unfinished result, and drops the references to rows and parameters, which may be wide. */
+    void clear() {
+        clearParameters();
+        existingRow.clear();
+        insertedRow.clear();
+        updatedRow.clear();
+        scannedRow.clear();
+        relatedRow.clear();
+        scratchKey.clear();
+        shardKeyBuffer.resetAndTrim();
+        resultRows.resetAndTrim();
+        resultChunks.clear();
+        shardKey = NO_BYTES;
+        rowCount = 0;
     }
 
     @Override

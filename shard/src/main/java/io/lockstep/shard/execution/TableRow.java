@@ -1,29 +1,62 @@
 package io.lockstep.shard.execution;
 
-import io.lockstep.shard.state.StorageKeys;
-import io.lockstep.storage.ByteKey;
-import java.util.Arrays;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.change.RowKey;
+import io.lockstep.storage.ByteSlice;
+import io.lockstep.storage.PackedRow;
 
-/** A row with its storage key, its stored bytes, and a value for every column of its table. */
-record TableRow(ByteKey key, byte[] encoded, Object[] values) {
-    private static final int OVERHEAD_BYTES = 64;
-    private static final int MAX_DECODED_BUFFER_BYTES = 64 << 10;
-    private static final Object[] NO_VALUES = {};
+/** A reusable reference to a packed row of a table, with its storage key. */
+final class TableRow {
+    private final RowKey key = new RowKey();
+    private final ByteSlice stored = new ByteSlice();
+    private final PackedRow fields = new PackedRow();
+    private final ByteWriter buffer = new ByteWriter(0);
 
-    /** Returns the form to keep in a buffer of {@code bufferBytes}. A large one omits the values, which take far more heap. */
-    TableRow compact(long bufferBytes) {
-        return bufferBytes <= MAX_DECODED_BUFFER_BYTES ? this : new TableRow(key, encoded, NO_VALUES);
+    RowKey key() {
+        return key;
     }
 
-    boolean isCompact() {
-        return values.length == 0;
+    /** Returns the bytes as they are stored, which may lack the columns that were added later. */
+    ByteSlice stored() {
+        return stored;
     }
 
-    int estimateBytes() {
-        return OVERHEAD_BYTES + encoded.length;
+    /** Returns a field for every column of the table. */
+    PackedRow fields() {
+        return fields;
     }
 
-    byte[] copyPrimaryKey() {
-        return Arrays.copyOfRange(key.bytes(), StorageKeys.TABLE_PREFIX_BYTES, key.bytes().length);
+    /** Refers to {@code row}, and leaves the key unchanged. */
+    void wrapStored(ByteSlice row, PackedRow missingValues) {
+        stored.wrap(row.array(), row.offset(), row.length());
+        fields.wrap(row.array(), row.offset(), row.length(), missingValues);
+    }
+
+    /** Returns the writer for the fields of a new row, which {@link #finishFields} completes. */
+    ByteWriter startFields() {
+        clear();
+        return buffer;
+    }
+
+    void finishFields() {
+        stored.wrap(buffer.array(), 0, buffer.size());
+        fields.wrap(buffer.array(), 0, buffer.size());
+    }
+
+    /** Sets the fields to those of {@code first} followed by those of {@code second}, and returns them. */
+    PackedRow concatenate(PackedRow first, PackedRow second) {
+        startFields().reserve(first.length() + second.length());
+        first.copyFields(0, first.fieldCount(), buffer);
+        second.copyFields(0, second.fieldCount(), buffer);
+        finishFields();
+        return fields;
+    }
+
+    /** Drops the references to the row, which may be wide. */
+    void clear() {
+        key.clear();
+        stored.clear();
+        fields.clear();
+        buffer.resetAndTrim();
     }
 }

@@ -1,82 +1,47 @@
 package io.lockstep.shard.execution;
 
-import com.google.common.collect.ObjectArrays;
 import io.lockstep.protocol.shard.Operation;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.expression.Evaluator;
-import io.lockstep.sql.expression.ExpressionCompiler;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.WritePlan;
-import io.lockstep.sql.plan.WritePlan.Assignment;
 import io.lockstep.sql.plan.WritePlan.OnConflict;
-import io.lockstep.sql.type.ValueCosts;
-import io.lockstep.sql.type.Values;
-import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.PackedRow;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an INSERT, UPDATE or DELETE. */
 final class WriteRunner implements CompiledPlan.Runner {
-    private static final Object[] NO_ROW = {};
+    private final CompiledTable table;
+    private final PackedExpression shardKey;
+    private final PackedExpression[] returning;
 
     /** Runs the plan for the context's current parameters. */
-    private interface Step {
-        void run(StatementContext context, RowWriter writer);
-    }
-
-    private record Assignments(int[] columns, Evaluator[] values) {
-        static Assignments compile(List<Assignment> assignments) {
-            return new Assignments(
-                    assignments.stream().mapToInt(Assignment::column).toArray(),
-                    ExpressionCompiler.compileAll(
-                            assignments.stream().map(Assignment::value).toList()));
-        }
-
-        Object[] apply(Object[] row, Object[] input, StatementContext context) {
-            Object[] result = row.clone();
-            long heldBytes = 0;
-            for (int index = 0; index < columns.length; index++) {
-                result[columns[index]] = heldBytes == 0
-                        ? values[index].evaluate(input, context)
-                        : values[index].evaluateHoldingBytes(heldBytes, input, context);
-                heldBytes += ValueCosts.isSmall(result[columns[index]])
-                        ? 0
-                        : Values.estimateValueBytes(result[columns[index]]);
-            }
-            ValueCosts.reserveRowMemory(heldBytes);
-            return result;
-        }
-    }
-
-    private final CompiledTable table;
-    private final Evaluator shardKey;
-    private final Evaluator[] returning;
-    private final Step step;
+    private final Consumer<StatementContext> step;
 
     WriteRunner(CompiledTable table, WritePlan plan) {
         this.table = table;
-        this.shardKey = ExpressionCompiler.compile(plan.shardKey());
-        this.returning = ExpressionCompiler.compileAll(plan.returning());
+        this.shardKey = PackedExpression.compile(plan.shardKey());
+        this.returning = PackedExpression.compileAll(plan.returning());
         this.step = switch (plan) {
-            case WritePlan.Insert insert ->
-                insert.onConflict() == null ? compileInsert(insert) : compileUpsert(insert, insert.onConflict());
+            case WritePlan.Insert insert -> compileInsert(insert);
             case WritePlan.Update update -> compileUpdate(update);
             case WritePlan.Delete delete -> compileDelete(delete);
-            case WritePlan.Lock _ -> (_, _) -> {};
+            case WritePlan.Lock _ -> _ -> {};
         };
     }
 
     @Override
     public void run(Operation.Call call, StatementContext context) {
-        RowWriter writer = new RowWriter(context);
-        Object[] parameters = call.decodeParameters();
         if (call.rows() == null) {
-            runStep(parameters, context, writer);
+            runStep(context);
         } else {
-            for (Object[] row : PackedRows.decode(call.rows())) {
-                runStep(parameters.length == 0 ? row : concatenate(parameters, row), context, writer);
-            }
+            runStepForEachRow(call.rows(), context);
         }
+        RowWriter writer = context.execution().rowWriter();
         if (call.isPartial()) {
             writer.suspendStatement();
         } else {
@@ -84,103 +49,115 @@ final class WriteRunner implements CompiledPlan.Runner {
         }
     }
 
-    private void runStep(Object[] parameters, StatementContext context, RowWriter writer) {
-        context.setParameters(parameters);
-        Object value = shardKey.evaluate(NO_ROW, context);
-        // A null matches no row and violates NOT NULL, under any shard key.
-        context.setShardKey(value == null ? context.execution().shardKeys().getFirst() : KeyCodec.encodeValue(value));
-        step.run(context, writer);
+    private void runStepForEachRow(byte[] packedRows, StatementContext context) {
+        int sharedCount = context.parameters().fieldCount();
+        ByteWriter parameters = new ByteWriter();
+        context.parameters().copyFields(0, sharedCount, parameters);
+        int sharedBytes = parameters.size();
+        for (ByteReader input = new ByteReader(packedRows); input.hasRemaining(); ) {
+            int length = input.readVarInt();
+            if (sharedCount == 0) {
+                context.setParameters(packedRows, input.skip(length), length);
+            } else {
+                parameters.setSize(sharedBytes);
+                parameters.writeBytes(packedRows, input.skip(length), length);
+                context.replaceParameters(parameters.array(), 0, parameters.size(), sharedCount);
+            }
+            runStep(context);
+        }
     }
 
-    private Step compileInsert(WritePlan.Insert insert) {
-        Evaluator[] values = ExpressionCompiler.compileAll(insert.values());
-        return (context, writer) ->
-                write(null, table.createRow(Evaluator.evaluateAll(values, NO_ROW, context), context), context, writer);
+    private void runStep(StatementContext context) {
+        context.selectShardKey(shardKey);
+        step.accept(context);
     }
 
-    private Step compileUpsert(WritePlan.Insert insert, OnConflict onConflict) {
-        Evaluator[] values = ExpressionCompiler.compileAll(insert.values());
-        Assignments assignments = Assignments.compile(onConflict.assignments());
-        Evaluator condition = ExpressionCompiler.compile(onConflict.condition());
-        boolean updates = !onConflict.assignments().isEmpty();
-        return (context, writer) -> {
-            TableRow proposed = table.createRow(Evaluator.evaluateAll(values, NO_ROW, context), context);
-            TableRow existing = findConflict(proposed, onConflict.arbiterId(), context);
-            if (existing == null) {
-                write(null, proposed, context, writer);
-                return;
-            }
-            if (updates && context.execution().writeSet().isWrittenByStatement(existing.key())) {
-                throw new SqlException(OnConflict.DUPLICATE_ROW);
-            }
-            Object[] input = concatenate(existing.values(), proposed.values());
-            if (updates && condition.test(input, context)) {
-                write(
-                        existing,
-                        table.createUpdatedRow(existing, assignments.apply(existing.values(), input, context), context),
-                        context,
-                        writer);
+    private Consumer<StatementContext> compileInsert(WritePlan.Insert insert) {
+        RowBuilder builder = RowBuilder.forInsertion(insert.values());
+        OnConflict onConflict = insert.onConflict();
+        Consumer<StatementContext> conflictAction =
+                onConflict == null || onConflict.assignments().isEmpty() ? _ -> {} : compileConflictUpdate(onConflict);
+        return context -> {
+            builder.buildRow(StatementContext.NO_ROW, context, context.insertedRow);
+            table.completeRow(context.insertedRow, context);
+            if (onConflict != null && findConflict(onConflict.arbiterId(), context)) {
+                conflictAction.accept(context);
+            } else {
+                writeRow(null, context.insertedRow, context);
             }
         };
     }
 
-    private @Nullable TableRow findConflict(TableRow proposed, int arbiterId, StatementContext context) {
+    private Consumer<StatementContext> compileConflictUpdate(OnConflict onConflict) {
+        RowBuilder builder = RowBuilder.forUpdate(table.definition(), onConflict.assignments());
+        PackedExpression condition = PackedExpression.compile(onConflict.condition());
+        return context -> {
+            if (context.execution().writeSet().isWrittenByStatement(context.existingRow.key())) {
+                throw new SqlException(OnConflict.DUPLICATE_ROW);
+            }
+            PackedRow input =
+                    context.scannedRow.concatenate(context.existingRow.fields(), context.insertedRow.fields());
+            context.insertedRow.clear();
+            if (condition.test(input, context)) {
+                updateExistingRow(builder, input, context);
+            }
+        };
+    }
+
+    /** Loads the row that the context's {@code insertedRow} conflicts with into its {@code existingRow}, if there is one. */
+    private boolean findConflict(int arbiterId, StatementContext context) {
         boolean anyConstraint = arbiterId == OnConflict.ANY_CONSTRAINT;
-        byte[] encoded = anyConstraint || arbiterId == OnConflict.PRIMARY_KEY
-                ? context.rows().get(proposed.key())
-                : null;
-        if (encoded != null) {
-            return table.decodeRow(proposed.key(), encoded, context);
+        PackedRow proposed = context.insertedRow.fields();
+        if (anyConstraint || arbiterId == OnConflict.PRIMARY_KEY) {
+            table.computeKey(context.shardId(), proposed, table.primaryKey(), context.existingRow.key());
+            if (table.fetchRow(context.existingRow, context)) {
+                return true;
+            }
         }
         for (LocalIndex index : table.localIndexes()) {
             if (anyConstraint || arbiterId == index.definition().id()) {
                 index.buildIfMissing(context);
-                TableRow existing = index.findConflict(context, proposed.values());
-                if (existing != null) {
-                    return existing;
+                if (index.findConflict(context, proposed, context.existingRow)) {
+                    return true;
                 }
             }
         }
-        return null;
+        return false;
     }
 
-    private Step compileUpdate(WritePlan.Update update) {
-        RowFinder finder = new RowFinder(table, update.filter(), List.of());
-        Assignments assignments = Assignments.compile(update.assignments());
-        return (context, writer) -> {
-            for (TableRow row : finder.findAll(context)) {
-                write(
-                        row,
-                        table.createUpdatedRow(row, assignments.apply(row.values(), row.values(), context), context),
-                        context,
-                        writer);
-            }
-        };
+    private Consumer<StatementContext> compileUpdate(WritePlan.Update update) {
+        RowBuilder builder = RowBuilder.forUpdate(table.definition(), update.assignments());
+        return compileSearch(
+                update.filter(), context -> updateExistingRow(builder, context.existingRow.fields(), context));
     }
 
-    private Step compileDelete(WritePlan.Delete delete) {
-        RowFinder finder = new RowFinder(table, delete.filter(), List.of());
-        return (context, writer) -> {
-            for (TableRow row : finder.findAll(context)) {
-                writer.delete(table, row);
-                report(row, context);
-            }
-        };
+    private Consumer<StatementContext> compileDelete(WritePlan.Delete delete) {
+        return compileSearch(delete.filter(), context -> {
+            context.execution().rowWriter().delete(table, context.existingRow);
+            reportRow(context.existingRow, context);
+        });
     }
 
-    private void write(@Nullable TableRow before, TableRow after, StatementContext context, RowWriter writer) {
-        writer.write(table, before, after);
-        report(after, context);
+    private Consumer<StatementContext> compileSearch(Expression filter, Consumer<StatementContext> action) {
+        RowFinder finder = new RowFinder(table, filter, List.of());
+        return context -> finder.forEachRow(context, action);
     }
 
-    private void report(TableRow row, StatementContext context) {
+    private void updateExistingRow(RowBuilder builder, PackedRow input, StatementContext context) {
+        builder.buildRow(input, context, context.updatedRow);
+        table.completeUpdatedRow(context.existingRow, context.updatedRow, context);
+        writeRow(context.existingRow, context.updatedRow, context);
+    }
+
+    private void writeRow(@Nullable TableRow before, TableRow after, StatementContext context) {
+        context.execution().rowWriter().write(table, before, after);
+        reportRow(after, context);
+    }
+
+    private void reportRow(TableRow row, StatementContext context) {
         context.countRow();
         if (returning.length > 0) {
-            context.addResultRow(returning, row.values());
+            context.addResultRow(returning, row.fields());
         }
-    }
-
-    private static Object[] concatenate(Object[] first, Object[] second) {
-        return ObjectArrays.concat(first, second, Object.class);
     }
 }

@@ -1,67 +1,63 @@
 package io.lockstep.shard.execution;
 
-import com.google.common.collect.Lists;
-import io.lockstep.protocol.shard.EntryFormat;
-import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.memory.LargeArrays;
-import io.lockstep.shard.state.OverlayScan;
-import io.lockstep.shard.state.RequestRecord;
-import io.lockstep.shard.state.StorageKeys;
-import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.StateReader.EntryVisitor;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.runtime.work.WorkMeter;
+import io.lockstep.shard.change.ChangeBuffer;
+import io.lockstep.shard.change.OverlayScan;
+import io.lockstep.shard.change.RowKey;
+import io.lockstep.storage.ByteSlice;
+import io.lockstep.storage.ScannedEntry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The uncommitted changes of one transaction, which can be undone statement by statement. */
-public final class WriteSet {
+/**
+ * The uncommitted changes of one transaction, which can be undone statement by statement. Each write is appended with
+ * its two images, in the format of the log. During a run it reads as the run's source modified by these changes.
+ */
+public final class WriteSet implements RowReader {
     public static final int MAX_BYTES = 64 << 20;
 
     private static final int CHANGE_OVERHEAD_BYTES = 32;
 
-    /** What the objects for one change need beyond {@link #CHANGE_OVERHEAD_BYTES}. */
-    private static final int CHANGE_HEAP_BYTES = 96;
+    /** What hashing, sorting and checking one change need beyond {@link #CHANGE_OVERHEAD_BYTES}. */
+    private static final int CHANGE_HEAP_BYTES = 64;
 
-    /**
-     * The net change of one key. A null image means that the key is absent.
-     *
-     * @param undoIndex the position of the key's last write in the undo log
-     * @param previous the change that undoing the last write restores
-     * @param previousSizeBytes the size of the write set before that write
-     */
-    public record Change(
-            ByteKey key,
-            byte @Nullable [] before,
-            byte @Nullable [] after,
-            int undoIndex,
-            @Nullable Change previous,
-            int previousSizeBytes) {
-        /** Returns whether the images differ. Only then does the log entry include this change. */
-        public boolean isEffective() {
-            return !Arrays.equals(before, after);
-        }
-    }
+    private static final int MAX_SMALL_CHANGE_COUNT = 256;
 
     /**
      * A part of a SQL statement that the next part continues. For undo, each part counts as a statement.
      *
-     * @param undoStart the size of the undo log at the start of the first part
+     * @param startPosition the end of the changes at the start of the first part
      */
-    private record StatementPart(int statementIndex, int undoStart, RowWriter.DeferredActions deferredActions) {}
+    private record StatementPart(int statementIndex, long startPosition) {}
 
-    private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
-    private final List<Change> undoLog = new ArrayList<>();
-    /** The size of {@link #undoLog} at the start of each statement. */
-    private final IntArrayList statementStarts = new IntArrayList();
+    private final ChangeBuffer changes = new ChangeBuffer();
+    private final RowChangeCursor change = new RowChangeCursor();
+    private final ByteSlice image = new ByteSlice();
 
-    private @Nullable List<StatementPart> parts;
+    /** The position of each write, in key order if {@link #isSorted} and otherwise ascending. */
+    private final LongArrayList positions = new LongArrayList();
+
+    // The end of the changes, and sizeBytes, at the start of each statement.
+    private final LongArrayList statementStarts = new LongArrayList();
+    private final LongArrayList statementStartSizes = new LongArrayList();
+
+    private final List<StatementPart> parts = new ArrayList<>();
+    private final DeferredActions deferredActions = new DeferredActions();
+    private @Nullable RowReader source;
+    private boolean isSorted;
     private long sizeBytes;
     private long heapAllowanceBytes = Long.MAX_VALUE;
+
+    public WriteSet() {
+        changes.createHashIndex();
+    }
 
     public int statementCount() {
         return statementStarts.size();
@@ -72,20 +68,11 @@ public final class WriteSet {
     }
 
     public long estimateHeapBytes() {
-        return sizeBytes + (long) undoLog.size() * CHANGE_HEAP_BYTES;
-    }
-
-    /** Makes a write throw {@link WouldBlockException} once {@link #estimateHeapBytes} exceeds {@code byteCount}. */
-    void setHeapAllowance(long byteCount) {
-        heapAllowanceBytes = byteCount;
+        return sizeBytes + (long) positions.size() * CHANGE_HEAP_BYTES;
     }
 
     public boolean isEmpty() {
-        return changes.isEmpty();
-    }
-
-    public Collection<Change> listChanges() {
-        return changes.values();
+        return positions.isEmpty();
     }
 
     /** Returns whether the next statement continues the last one. */
@@ -93,164 +80,169 @@ public final class WriteSet {
         return findPart(statementCount() - 1) != null;
     }
 
-    /** Frees the parts of finished statements. Until the next request, their last part may be undone and run again. */
-    void startRequest() {
+    /** Makes a write throw {@link WouldBlockException} once {@link #estimateHeapBytes} exceeds {@code allowanceBytes}. */
+    void startRun(RowReader runSource, long allowanceBytes) {
+        source = runSource;
+        heapAllowanceBytes = allowanceBytes;
+        restoreWriteOrder();
+        // Until the next request, the last part of a finished statement may be undone and run again.
         if (!hasOpenStatement()) {
-            parts = null;
+            parts.clear();
+            deferredActions.truncate(0);
         }
+    }
+
+    void finishRun() {
+        source = null;
+        change.clear();
+        image.clear();
     }
 
     void startStatement() {
-        statementStarts.add(undoLog.size());
+        statementStarts.add(changes.getEndPosition());
+        statementStartSizes.add(sizeBytes);
     }
 
-    /** Ends a part of a SQL statement, and leaves {@code actions} to its last part. */
-    void suspendStatement(RowWriter.DeferredActions actions) {
-        if (parts == null) {
-            parts = new ArrayList<>();
-        }
-        parts.add(new StatementPart(statementCount() - 1, getUndoStart(), actions));
+    /** Ends a part of a SQL statement. */
+    void suspendStatement() {
+        parts.add(new StatementPart(statementCount() - 1, getStatementStart()));
     }
 
-    /** Returns what the earlier parts of the running SQL statement have deferred. */
-    List<RowWriter.DeferredActions> listDeferredActions() {
-        if (parts == null) {
-            return List.of();
-        }
-        int firstPart = parts.size();
-        int statementIndex = statementCount() - 2;
-        while (firstPart > 0 && parts.get(firstPart - 1).statementIndex() == statementIndex) {
-            firstPart--;
-            statementIndex--;
-        }
-        return Lists.transform(parts.subList(firstPart, parts.size()), StatementPart::deferredActions);
+    DeferredActions deferredActions() {
+        return deferredActions;
     }
 
-    /** Returns whether any part of the running SQL statement has written {@code key}. */
-    boolean isWrittenByStatement(ByteKey key) {
-        Change change = changes.get(key.bytes());
-        return change != null && change.undoIndex() >= getUndoStart();
+    /** Returns the position from which the running part has written. */
+    long getPartStart() {
+        return statementStarts.topLong();
     }
 
-    private int getUndoStart() {
+    /** Returns the position from which the parts of the running SQL statement have written. */
+    long getStatementStart() {
         StatementPart previous = findPart(statementCount() - 2);
-        return previous != null ? previous.undoStart() : statementStarts.topInt();
+        return previous != null ? previous.startPosition() : getPartStart();
+    }
+
+    boolean isWrittenByStatement(RowKey key) {
+        return findChange(key) >= getStatementStart();
     }
 
     /** Returns the newest part if it has {@code statementIndex}. */
     private @Nullable StatementPart findPart(int statementIndex) {
-        return parts != null && !parts.isEmpty() && parts.getLast().statementIndex() == statementIndex
-                ? parts.getLast()
-                : null;
-    }
-
-    public void clear() {
-        changes.clear();
-        undoLog.clear();
-        statementStarts.clear();
-        parts = null;
-        sizeBytes = 0;
+        return !parts.isEmpty() && parts.getLast().statementIndex() == statementIndex ? parts.getLast() : null;
     }
 
     public void rollbackTo(int keptStatementCount) {
-        if (keptStatementCount >= statementStarts.size()) {
+        if (keptStatementCount >= statementCount()) {
             return;
         }
-        while (undoLog.size() > statementStarts.getInt(keptStatementCount)) {
-            Change undo = undoLog.removeLast();
-            sizeBytes = undo.previousSizeBytes();
-            changes.compute(undo.key().bytes(), (_, _) -> undo.previous());
+        long position = statementStarts.getLong(keptStatementCount);
+        if (position > 0) {
+            restoreWriteOrder();
         }
+        while (!positions.isEmpty() && positions.topLong() >= position) {
+            positions.popLong();
+        }
+        changes.truncate(position);
+        change.clear();
+        deferredActions.truncate(deferredActions.countBefore(position));
+        sizeBytes = statementStartSizes.getLong(keptStatementCount);
         statementStarts.size(keptStatementCount);
-        if (parts != null) {
-            parts.removeIf(part -> part.statementIndex() >= keptStatementCount);
+        statementStartSizes.size(keptStatementCount);
+        while (!parts.isEmpty() && parts.getLast().statementIndex() >= keptStatementCount) {
+            parts.removeLast();
         }
     }
 
-    /** Replaces {@code current}, which the transaction has just read under {@code key}, by {@code value}. */
-    void put(ByteKey key, byte @Nullable [] current, byte @Nullable [] value) {
-        int previousSizeBytes = Math.toIntExact(sizeBytes);
-        Change change = new Change(key, current, value, undoLog.size(), null, previousSizeBytes);
-        Change previous = changes.put(key.bytes(), change);
-        if (previous != null) {
-            change = new Change(key, previous.before(), value, undoLog.size(), previous, previousSizeBytes);
-            changes.put(key.bytes(), change);
-        }
-        undoLog.add(change);
+    /** Discards the changes, and returns whether the buffers have stayed small enough to keep for another transaction. */
+    public boolean clearForReuse() {
+        rollbackTo(0);
+        return Math.max(positions.elements().length, statementStarts.elements().length) <= MAX_SMALL_CHANGE_COUNT;
+    }
+
+    /** Replaces {@code current}, which the transaction has just read under {@code key}, by {@code value}. Returns the change's position. */
+    long put(RowKey key, @Nullable ByteSlice current, @Nullable ByteSlice value) {
         sizeBytes += computeSizeBytes(key, current, value);
         SizeLimit.TRANSACTION.check(sizeBytes);
         if (estimateHeapBytes() > heapAllowanceBytes) {
             throw new WouldBlockException();
         }
+        positions.add(changes.add(key, current, value));
+        return positions.topLong();
     }
 
     /** Returns what one write counts against {@link #MAX_BYTES}. */
-    static int computeSizeBytes(ByteKey key, byte @Nullable [] current, byte @Nullable [] value) {
-        return CHANGE_OVERHEAD_BYTES + key.bytes().length + getLength(current) + getLength(value);
+    static int computeSizeBytes(RowKey key, @Nullable ByteSlice current, @Nullable ByteSlice value) {
+        return CHANGE_OVERHEAD_BYTES
+                + key.length()
+                + (current == null ? 0 : current.length())
+                + (value == null ? 0 : value.length());
     }
 
-    private static int getLength(byte @Nullable [] image) {
-        return image == null ? 0 : image.length;
+    /** Returns a cursor that is valid until the next read. */
+    RowChangeCursor readChange(long position) {
+        changes.readChange(position, change);
+        return change;
     }
 
-    /** Returns {@code base} as modified by this transaction. */
-    RowReader applyTo(RowReader base) {
-        return new RowReader() {
-            @Override
-            public byte @Nullable [] get(ByteKey key) {
-                Change change = changes.get(key.bytes());
-                return change != null ? change.after() : base.get(key);
-            }
-
-            @Override
-            public boolean contains(ByteKey key) {
-                Change change = changes.get(key.bytes());
-                return change != null ? change.after() != null : base.contains(key);
-            }
-
-            @Override
-            public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
-                OverlayScan.run(base::scan, changes, Change::after, from, to, reverse, visitor);
-            }
-        };
+    @Override
+    public @Nullable ByteSlice get(RowKey key) {
+        return findChange(key) != ChangeBuffer.NOT_FOUND
+                ? change.getAfter(image)
+                : requireNonNull(source).get(key);
     }
 
-    public byte[] encodeEntry(RequestRecord request) {
-        byte[] requestRecord = request.encode();
-        ByteWriter output = new ByteWriter(
-                sizeBytes < LargeArrays.MIN_BYTES
-                        ? (int) sizeBytes + requestRecord.length
-                        : computeEntryBytes(requestRecord));
-        EntryFormat.writeTransactionHeader(output, requestRecord);
-        for (Change change : changes.values()) {
-            byte[] key = change.key().bytes();
-            if (change.isEffective()) {
-                EntryFormat.writeChange(
-                        output,
-                        StorageKeys.getStorageId(key),
-                        StorageKeys.isIndexEntry(key),
-                        key,
-                        StorageKeys.TABLE_PREFIX_BYTES,
-                        change.before(),
-                        change.after());
-            }
+    @Override
+    public boolean contains(RowKey key) {
+        return findChange(key) != ChangeBuffer.NOT_FOUND
+                ? change.hasAfter()
+                : requireNonNull(source).contains(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, boolean reverse, Predicate<ScannedEntry> visitor) {
+        if (isEmpty()) {
+            requireNonNull(source).scan(from, to, reverse, visitor);
+        } else {
+            OverlayScan.run(
+                    requireNonNull(source),
+                    List.of(changes.createView(changes.getEndPosition())),
+                    from,
+                    to,
+                    reverse,
+                    visitor);
         }
-        return output.size() == output.array().length ? output.array() : output.toByteArray();
     }
 
-    /** The exact size saves a copy of the entry. */
-    private int computeEntryBytes(byte[] requestRecord) {
-        int byteCount = EntryFormat.computeHeaderBytes(requestRecord);
-        for (Change change : changes.values()) {
-            byte[] key = change.key().bytes();
-            if (change.isEffective()) {
-                byteCount += EntryFormat.computeChangeBytes(
-                        StorageKeys.getStorageId(key),
-                        key.length - StorageKeys.TABLE_PREFIX_BYTES,
-                        change.before(),
-                        change.after());
-            }
+    private long findChange(RowKey key) {
+        return changes.find(key, changes.getEndPosition(), change);
+    }
+
+    /** Sorts the changes within a run, which the work meter moves off the event loop if they are many. */
+    void prepareCommit() {
+        if (positions.size() > MAX_SMALL_CHANGE_COUNT) {
+            WorkMeter.chargeWork((long) ChangeBuffer.SORT_UNITS_PER_CHANGE * positions.size());
+            var _ = sortByKey();
         }
-        return byteCount;
+    }
+
+    ChangeBuffer changes() {
+        return changes;
+    }
+
+    /** Returns the positions of all writes by key, and those of one key from the first to the last. */
+    LongArrayList sortByKey() {
+        if (!isSorted) {
+            changes.sortByKey(positions);
+            isSorted = true;
+        }
+        return positions;
+    }
+
+    private void restoreWriteOrder() {
+        if (isSorted) {
+            Arrays.sort(positions.elements(), 0, positions.size());
+            isSorted = false;
+        }
     }
 }

@@ -1,8 +1,9 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.shard.change.RowKey;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.shard.execution.RowReader;
-import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.KeyCodec;
+import io.lockstep.sql.plan.KeyRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Optional;
@@ -13,21 +14,23 @@ final class KeyScan {
     private final byte[] endKey;
     private byte[] nextKey;
 
-    KeyScan(byte[] prefix) {
-        nextKey = prefix;
-        endKey = KeyCodec.prefixEnd(prefix);
+    KeyScan(int shardId, long storageId) {
+        nextKey = StorageKeys.forRow(shardId, storageId, KeyRange.ALL.start());
+        endKey = StorageKeys.forRow(shardId, storageId, KeyRange.ALL.end());
     }
 
     /** Continues until it has {@code maxKeyCount} keys in total. Returns a filter of them if the table has no further key. Blocks. */
     Optional<KeyFilter> continueScan(RowReader rows, long maxKeyCount) {
         byte[] startKey = nextKey;
         nextKey = endKey;
-        rows.scan(startKey, endKey, false, (key, _) -> {
+        RowKey key = new RowKey();
+        rows.scan(startKey, endKey, false, entry -> {
+            key.setToStorageKey(entry.getKey());
             if (hashes.size() >= maxKeyCount) {
-                nextKey = key;
+                nextKey = key.toByteArray();
                 return false;
             }
-            return hashes.add(new ByteKey(key).hashCode());
+            return hashes.add(key.getHash());
         });
         if (!Arrays.equals(nextKey, endKey)) {
             hashes.trim();

@@ -1,8 +1,10 @@
 package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.shard.EntryFormat;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.ReplicatedGroup;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
@@ -13,9 +15,11 @@ import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.storage.StorageException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One period of leadership over a shard's log: proposes entries, reads the state that they lead to, and holds each
@@ -26,7 +30,7 @@ final class LeaderLog {
 
     private record Waiter(long index, Runnable callback) {}
 
-    /** A proposal whose rows count against {@link LeaderServices#writeSets} until the store has them. */
+    /** A proposal whose rows count against {@link LeaderServices#writeSets} until it is applied. */
     private record LargeProposal(long index, long heapBytes) {}
 
     private final LeaderServices services;
@@ -50,10 +54,6 @@ final class LeaderLog {
         this.catalogVersion = state.catalogVersion();
     }
 
-    LeaderRows rows() {
-        return rows;
-    }
-
     /** Returns the catalog version at the end of the log. */
     long catalogVersion() {
         return catalogVersion;
@@ -68,17 +68,25 @@ final class LeaderLog {
         }
     }
 
-    void propose(WriteSet writeSet, RequestRecord request, LongConsumer onCommitted) {
-        byte[] payload = writeSet.encodeEntry(request);
-        long index = group.propose(payload).index();
-        rows.addProposal(index, writeSet, payload);
+    /** Appends a transaction, and returns its index. {@code results} is null if they are too large to keep. */
+    long propose(WriteSet writeSet, RequestRecord request, @Nullable List<StatementResult> results) {
+        services.requestRecord.resetAndTrim();
+        request.write(services.requestRecord, results);
+        ByteWriter payload = services.entryEncoder.encode(writeSet, services.requestRecord);
+        long index = group.propose(payload.array(), 0, payload.size());
         if (writeSet.sizeBytes() >= MIN_LARGE_PROPOSAL_BYTES) {
             services.writeSets.forceReserve(writeSet.estimateHeapBytes());
             largeProposals.add(new LargeProposal(index, writeSet.estimateHeapBytes()));
-            // Otherwise onCommitted would keep the rows reachable beside their copy in the entry.
-            writeSet.clear();
         }
-        commitWaiters.add(new Waiter(index, () -> onCommitted.accept(index)));
+        // The rows would otherwise stay reachable while their copy in the entry is indexed.
+        writeSet.rollbackTo(0);
+        rows.addProposal(index, payload);
+        return index;
+    }
+
+    /** Runs {@code onCommitted} once the last proposal, which has {@code index}, is applied. */
+    void awaitCommit(long index, Runnable onCommitted) {
+        commitWaiters.add(new Waiter(index, onCommitted));
     }
 
     /** Passes the current end of the log once it has committed and a quorum has confirmed the leadership. */
@@ -96,26 +104,9 @@ final class LeaderLog {
         });
     }
 
-    /**
-     * Runs {@code task} on the loop, or on another thread if it is {@code large}, would block or exceeds the work budget.
-     * Then runs {@code onFinished} on the loop.
-     */
-    void read(ActiveRequest request, boolean large, RowTask task, Runnable onFinished) {
-        services.readBudget.startRequest();
-        if (!large && readOnLoop(task)) {
-            onFinished.run();
-            return;
-        }
-        readOffLoop(request, task, () -> {
-            if (!closed) {
-                onFinished.run();
-            }
-        });
-    }
-
     /** Runs {@code task} on another thread, and then {@code onFinished} on the loop, even after {@link #close}. */
     void readOffLoop(ActiveRequest request, RowTask task, Runnable onFinished) {
-        LeaderRows.Frozen frozen = rows.freeze();
+        FrozenRows frozen = rows.freeze();
         services.offLoopCounter.increment();
         services.offLoopRequestCount++;
         services.store.statementReads().submit(() -> tryRunAndClose(task, frozen), isWithinBudget -> {
@@ -152,7 +143,7 @@ final class LeaderLog {
     }
 
     /** Returns false, and leaves {@code frozen} open, if the task exceeds the work budget of a blocking thread. */
-    private static boolean tryRunAndClose(RowTask task, LeaderRows.Frozen frozen) {
+    private static boolean tryRunAndClose(RowTask task, FrozenRows frozen) {
         boolean isWithinBudget =
                 WorkMeter.tryWithinBudget(WorkMeter.BLOCKING_BUDGET_UNITS, () -> task.run(frozen)) != null;
         if (isWithinBudget) {
@@ -161,7 +152,9 @@ final class LeaderLog {
         return isWithinBudget;
     }
 
-    private boolean readOnLoop(RowTask task) {
+    /** Runs {@code task}, or returns false if it would block or exceeds the work budget, and needs {@link #readOffLoop}. */
+    boolean tryReadOnLoop(RowTask task) {
+        services.readBudget.startRequest();
         WorkMeter meter = WorkMeter.getCurrent();
         long previousLimit = meter.startBudget();
         try {
@@ -173,33 +166,20 @@ final class LeaderLog {
             throw e;
         } finally {
             meter.endBudget(previousLimit);
-        }
-    }
-
-    void onWritten() {
-        rows.onWritten(state.writtenIndex());
-        while (!largeProposals.isEmpty() && largeProposals.element().index() <= state.writtenIndex()) {
-            evictWrittenRows(largeProposals.remove());
-        }
-    }
-
-    private void evictWrittenRows(LargeProposal proposal) {
-        if (closed || rows.moveSomeWrittenRowsToCache()) {
-            services.writeSets.release(proposal.heapBytes());
-        } else {
-            services.loop.execute(() -> evictWrittenRows(proposal));
+            services.rowScratch.clear();
         }
     }
 
     void onApplied() {
+        while (!largeProposals.isEmpty() && largeProposals.element().index() <= state.appliedIndex()) {
+            services.writeSets.release(largeProposals.remove().heapBytes());
+        }
         notifyWaiters(commitWaiters);
         notifyWaiters(readWaiters);
     }
 
     private void notifyWaiters(Queue<Waiter> waiters) {
-        while (!closed
-                && !waiters.isEmpty()
-                && waiters.element().index() <= state.appliedPosition().index()) {
+        while (!closed && !waiters.isEmpty() && waiters.element().index() <= state.appliedIndex()) {
             waiters.remove().callback().run();
         }
     }

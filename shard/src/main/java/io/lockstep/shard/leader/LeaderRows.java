@@ -1,77 +1,48 @@
 package io.lockstep.shard.leader;
 
 import io.lockstep.protocol.shard.RowChangeCursor;
-import io.lockstep.replication.LogEntry;
-import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.change.ChangeView;
+import io.lockstep.shard.change.OverlayScan;
+import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.RowReader;
-import io.lockstep.shard.execution.WriteSet;
-import io.lockstep.shard.leader.RecentWrites.Version;
 import io.lockstep.shard.state.AppliedState;
-import io.lockstep.shard.state.StorageKeys;
-import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.StateReader.EntryVisitor;
-import io.lockstep.storage.StateSnapshot;
+import io.lockstep.shard.state.UnwrittenChanges;
+import io.lockstep.storage.ByteSlice;
+import io.lockstep.storage.ScannedEntry;
 import io.lockstep.storage.StateStore;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's rows as of the end of its log: recent writes over a row cache over the store. Use it on the loop. */
+/** A leader's rows as of the end of its log: a row cache over the unwritten changes over the store. Use it on the loop. */
 final class LeaderRows implements RowReader {
-    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
-    private static final int MOVED_ROWS_PER_CHANGE = 4;
-    private static final int MOVED_ROWS_PER_TASK = 512;
-
-    /** Larger than the batches of a bulk write, whose look-ups are faster in a map. */
-    private static final int MIN_INDEXED_ENTRY_BYTES = 2 << 20;
-
     private final int shardId;
     private final StateStore store;
     private final ReadBudget budget;
     private final LongSupplier maxCacheBytes;
     private final TableKeyFilters keyFilters;
-    private final RecentWrites recentWrites = new RecentWrites();
-    /** Least recently used first. It holds no key of {@link #recentWrites}. */
-    private final Object2ObjectLinkedOpenHashMap<ByteKey, byte[]> cache = new Object2ObjectLinkedOpenHashMap<>();
+    private final UnwrittenChanges unwrittenChanges;
 
-    private long cacheBytes;
-    private long writtenIndex;
-    private boolean proposedSinceTick;
+    /** The rows that were read from the store or updated, which predicts that they are read again. */
+    private final ByteCache cache;
+
+    private final RowChangeCursor change;
+    private final RowKey changedKey;
+    private final ByteSlice row;
     private @Nullable KnownRows knownRows;
 
-    /** The rows at one instant, for use by one other thread. */
-    record Frozen(
-            RecentWrites recentWrites, TableKeyFilters.Complete keyFilters, KnownRows knownRows, StateSnapshot snapshot)
-            implements RowReader, AutoCloseable {
-        @Override
-        public byte @Nullable [] get(ByteKey key) {
-            if (keyFilters.provesAbsent(key)) {
-                return null;
-            }
-            Version version = recentWrites.get(key);
-            return version != null ? version.value() : snapshot.get(key.bytes());
+    /** Temporaries that the leaders of a lane share, so that they stay in the CPU cache. */
+    record Scratch(RowChangeCursor change, RowKey key, ByteSlice row) {
+        Scratch() {
+            this(new RowChangeCursor(), new RowKey(), new ByteSlice());
         }
 
-        @Override
-        public boolean contains(ByteKey key) {
-            if (knownRows.contains(key)) {
-                return true;
-            }
-            boolean exists = get(key) != null;
-            if (exists) {
-                knownRows.add(key);
-            }
-            return exists;
-        }
-
-        @Override
-        public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
-            recentWrites.scan(snapshot, from, to, reverse, visitor);
-        }
-
-        @Override
-        public void close() {
-            snapshot.close();
+        /** Drops the references to rows, which may be wide. */
+        void clear() {
+            change.clear();
+            row.clear();
         }
     }
 
@@ -79,144 +50,80 @@ final class LeaderRows implements RowReader {
         this.shardId = state.shardId();
         this.store = services.store.data();
         this.budget = services.readBudget;
-        this.maxCacheBytes = services::getCacheBytesPerLeader;
+        this.maxCacheBytes = services::getRowCacheBytesPerLeader;
         this.keyFilters = new TableKeyFilters(state.shardId(), services, this::freeze);
-        for (LogEntry entry : state.listUnwrittenEntries()) {
-            if (entry.payload().length >= MIN_INDEXED_ENTRY_BYTES) {
-                recentWrites.addLargeEntry(new IndexedEntry(shardId, entry.index(), entry.payload()));
-                continue;
-            }
-            RowChangeCursor change = new RowChangeCursor(entry.payload());
-            while (change.nextIncludingIndexEntries()) {
-                recentWrites.put(
-                        new ByteKey(StorageKeys.forChange(state.shardId(), change)),
-                        Version.ofChange(entry.index(), change));
-            }
-        }
+        this.unwrittenChanges = state.unwrittenChanges();
+        this.cache = new ByteCache(maxCacheBytes);
+        this.change = services.rowScratch.change();
+        this.changedKey = services.rowScratch.key();
+        this.row = services.rowScratch.row();
+        unwrittenChanges.startLeading();
     }
 
     @Override
-    public byte @Nullable [] get(ByteKey key) {
+    public @Nullable ByteSlice get(RowKey key) {
         if (keyFilters.getComplete().provesAbsent(key)) {
             return null;
         }
-        Version version = recentWrites.get(key);
-        if (version != null) {
-            return version.value();
+        ByteSlice cached = cache.get(key.getHash(), key.getBytes());
+        if (cached != null) {
+            return cached;
         }
-        byte[] value = cache.getAndMoveToLast(key);
-        if (value == null) {
-            budget.startRead();
-            value = store.get(key.bytes());
-            budget.finishRead();
-            addToCache(key, value);
+        return unwrittenChanges.find(key, change) ? change.getAfter(row) : readFromStore(key);
+    }
+
+    private @Nullable ByteSlice readFromStore(RowKey key) {
+        budget.startRead();
+        byte[] stored = store.get(key.toByteArray());
+        budget.finishRead();
+        if (stored == null) {
+            return null;
         }
-        return value;
+        cache.put(key.getHash(), key.getBytes(), row.wrap(stored));
+        return row;
     }
 
     @Override
-    public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
+    public void scan(byte[] from, byte[] to, boolean reverse, Predicate<ScannedEntry> visitor) {
         budget.startRead();
-        recentWrites.scan(store, from, to, reverse, (key, value) -> {
+        OverlayScan.run(OverlayScan.Base.of(store, true), listUnwrittenChanges(), from, to, reverse, entry -> {
             budget.finishRead();
             budget.startRead();
-            return visitor.visit(key, value);
+            return visitor.test(entry);
         });
         budget.finishRead();
     }
 
-    Frozen freeze() {
+    FrozenRows freeze() {
         if (knownRows == null) {
             knownRows = new KnownRows(maxCacheBytes.getAsLong() / 2);
         }
-        return new Frozen(recentWrites.copy(), keyFilters.getComplete(), knownRows, store.openSnapshot());
+        return new FrozenRows(listUnwrittenChanges(), keyFilters.getComplete(), knownRows, store.openSnapshot());
     }
 
-    /** Returns the index of the last write of {@code key} if it is recent, and otherwise {@code defaultIndex}. */
-    long getWriteIndex(ByteKey key, long defaultIndex) {
-        Version version = recentWrites.get(key);
-        return version == null ? defaultIndex : version.index();
-    }
-
-    /** Adds the changes of {@code writeSet}, whose log entry is {@code payload}. */
-    void addProposal(long index, WriteSet writeSet, byte[] payload) {
-        boolean isIndexed = payload.length >= MIN_INDEXED_ENTRY_BYTES;
-        if (isIndexed) {
-            recentWrites.addLargeEntry(new IndexedEntry(shardId, index, payload));
-        }
-        for (WriteSet.Change change : writeSet.listChanges()) {
-            if (!isIndexed) {
-                recentWrites.put(change.key(), new Version(index, change.after(), change.before() != null));
-            }
-            if (change.before() == null
-                    && !StorageKeys.isIndexEntry(change.key().bytes())) {
-                keyFilters.onInserted(change.key());
-            }
-            if (change.after() == null) {
-                knownRows = null;
-            }
-            byte[] cached = change.before() == null ? null : cache.remove(change.key());
-            if (cached != null) {
-                cacheBytes -= computeWeight(change.key(), cached);
-            }
-        }
-        if (!isIndexed && payload.length >= LargeArrays.MIN_BYTES) {
-            shareWideRows(index, payload);
-        }
-        // Moving the rows of all shards when the store has written them would stall the loop for tens of milliseconds.
-        moveWrittenRowsToCache(MOVED_ROWS_PER_CHANGE * writeSet.listChanges().size());
-        proposedSinceTick = true;
-    }
-
-    /** Frees the wide rows of the last proposal, which its {@code payload} holds too. */
-    private void shareWideRows(long index, byte[] payload) {
-        for (RowChangeCursor change = new RowChangeCursor(payload); change.next(); ) {
-            if (change.afterLength() >= LargeArrays.MIN_BYTES) {
-                recentWrites.put(new ByteKey(StorageKeys.forChange(shardId, change)), Version.ofChange(index, change));
-            }
-        }
+    private List<ChangeView> listUnwrittenChanges() {
+        return unwrittenChanges.listViewsThrough(unwrittenChanges.getLastIndex());
     }
 
     void onCatalogChanged() {
         keyFilters.clear();
     }
 
-    void onWritten(long index) {
-        writtenIndex = index;
-        recentWrites.discardKeyOrder();
-    }
-
-    void onTick() {
-        if (!proposedSinceTick) {
-            moveWrittenRowsToCache(Integer.MAX_VALUE);
+    /** Adds the transaction that has been proposed as entry {@code index}. */
+    void addProposal(long index, ByteWriter payload) {
+        unwrittenChanges.addEntry(index, payload.array(), 0, payload.size());
+        for (change.wrapEntry(payload.array(), 0, payload.size()); change.next(); ) {
+            changedKey.setToChange(shardId, change);
+            if (change.hasBefore()) {
+                cache.put(changedKey.getHash(), changedKey.getBytes(), change.getAfter(row));
+            } else {
+                keyFilters.onInserted(changedKey);
+            }
+            if (!change.hasAfter()) {
+                knownRows = null;
+            }
         }
-        proposedSinceTick = false;
-    }
-
-    /** Does a bounded part of what {@link #onTick} would do later, and returns whether nothing remains. */
-    boolean moveSomeWrittenRowsToCache() {
-        return moveWrittenRowsToCache(MOVED_ROWS_PER_TASK);
-    }
-
-    private boolean moveWrittenRowsToCache(int maxRowCount) {
-        return recentWrites.removeThrough(
-                writtenIndex,
-                maxRowCount,
-                (key, version) -> addToCache(key, version.isUpdate() ? version.value() : null));
-    }
-
-    private void addToCache(ByteKey key, byte @Nullable [] value) {
-        if (value == null || value.length > maxCacheBytes.getAsLong()) {
-            return;
-        }
-        cache.put(key, value);
-        cacheBytes += computeWeight(key, value);
-        while (cacheBytes > maxCacheBytes.getAsLong()) {
-            cacheBytes -= computeWeight(cache.firstKey(), cache.removeFirst());
-        }
-    }
-
-    private static int computeWeight(ByteKey key, byte[] value) {
-        return CACHE_ENTRY_OVERHEAD_BYTES + key.bytes().length + value.length;
+        change.clear();
+        row.clear();
     }
 }

@@ -7,9 +7,15 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.shard.execution.EntryEncoder;
+import io.lockstep.shard.execution.Execution;
+import io.lockstep.shard.execution.WriteSet;
 import io.lockstep.shard.state.ShardStore;
 import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** What the shard leaders of one lane share: caches, the admission limit and the way to the network. */
@@ -17,9 +23,9 @@ public final class LeaderServices {
     private static final long MIN_PLAN_CACHE_BYTES = 1 << 20;
     private static final long MAX_PLAN_CACHE_BYTES = 64 << 20;
     private static final int MAX_OFF_LOOP_REQUESTS = 4096;
+    private static final int MAX_SPARE_COUNT = 16;
 
     final EventLoop loop;
-    final RandomGenerator secretRandom;
     final Endpoint endpoint;
     final ResponseSender responses;
     final ClusterView cluster;
@@ -33,14 +39,20 @@ public final class LeaderServices {
     final Counter commitCounter;
     final Counter overloadCounter;
     final Counter offLoopCounter;
+    final LeaderRows.Scratch rowScratch = new LeaderRows.Scratch();
+    final EntryEncoder entryEncoder = new EntryEncoder();
+    final ByteWriter requestRecord = new ByteWriter();
     int leaderCount;
     int offLoopRequestCount;
     long activeRequestBytes;
 
     private final ReplicationHost replication;
     private final long memoryBytes;
+    private final RandomGenerator secretRandom;
+    private final List<Execution> spareExecutions = new ArrayList<>();
+    private final List<WriteSet> spareWriteSets = new ArrayList<>();
 
-    /** Row caches, key filters, the reference cache and active requests each get a quarter of {@code memoryBytes}. */
+    /** Key filters and active requests each get a third of {@code memoryBytes}, and the row and reference caches a sixth. */
     public LeaderServices(
             NodeRuntime runtime,
             Endpoint endpoint,
@@ -59,18 +71,44 @@ public final class LeaderServices {
         this.openTransactions = pools.openTransactions();
         this.replication = replication;
         this.memoryBytes = memoryBytes;
-        this.plans = new PlanCache(Math.clamp(memoryBytes / 8, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
+        this.plans = new PlanCache(Math.clamp(memoryBytes / 6, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
         this.readBudget = new ReadBudget(loop);
         this.references = new ReferenceChecker(
-                loop, cluster, new ShardClient(runtime, replication.lane(), cluster), memoryBytes / 4);
+                loop, cluster, new ShardClient(runtime, replication.lane(), cluster), memoryBytes / 6);
         this.commitCounter = runtime.metrics().counter("lockstep.shard.commits");
         this.overloadCounter = runtime.metrics().counter("lockstep.shard.overload.refusals");
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
     }
 
-    /** Returns the limit for one leader's row cache, and separately for its key filters. */
-    long getCacheBytesPerLeader() {
-        return memoryBytes / 4 / Math.max(1, leaderCount);
+    long getRowCacheBytesPerLeader() {
+        return memoryBytes / 6 / Math.max(1, leaderCount);
+    }
+
+    long getFilterBytesPerLeader() {
+        return memoryBytes / 3 / Math.max(1, leaderCount);
+    }
+
+    Execution takeExecution() {
+        return spareExecutions.isEmpty() ? new Execution(secretRandom) : spareExecutions.removeLast();
+    }
+
+    /** Nothing may use {@code execution} afterwards, so an aborted request, which may still be running, does not call this. */
+    void recycleExecution(Execution execution) {
+        execution.clear();
+        if (spareExecutions.size() < MAX_SPARE_COUNT) {
+            spareExecutions.add(execution);
+        }
+    }
+
+    WriteSet takeWriteSet() {
+        return spareWriteSets.isEmpty() ? new WriteSet() : spareWriteSets.removeLast();
+    }
+
+    /** Has the same condition as {@link #recycleExecution}. */
+    void recycleWriteSet(WriteSet writeSet) {
+        if (writeSet.clearForReuse() && spareWriteSets.size() < MAX_SPARE_COUNT) {
+            spareWriteSets.add(writeSet);
+        }
     }
 
     /** Returns the limit for one write set with its results. Alone, it may exceed the pool. */
@@ -80,7 +118,7 @@ public final class LeaderServices {
 
     /** Large requests get half of the admission limit, so that a bulk load cannot exclude transactions. */
     boolean hasCapacity(ActiveRequest request) {
-        return activeRequestBytes < memoryBytes / (request.isLarge() ? 8 : 4)
+        return activeRequestBytes < memoryBytes / (request.isLarge() ? 6 : 3)
                 && offLoopRequestCount < MAX_OFF_LOOP_REQUESTS
                 && (!request.takesLocks() || replication.hasWriteCapacity())
                 && !(request.isLarge() && writeSets.getReservedBytes() > getMaxWriteSetHeapBytes());

@@ -42,6 +42,19 @@ final class LockTable {
         return claim.onGranted == null;
     }
 
+    /** Returns whether no claim holds or awaits any lock under the shard key values of {@code claim}. */
+    boolean areKeysUnused(LockClaim claim) {
+        if (soleHolders.isEmpty() && queues.isEmpty()) {
+            return true;
+        }
+        for (ByteKey key : claim.keys) {
+            if (soleHolders.containsKey(key) || queues.containsKey(key)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the holders that {@code claim}, which is waiting, conflicts with. */
     List<LockId> listBlockers(LockClaim claim) {
         return getAwaitedQueue(claim).listBlockers(claim);

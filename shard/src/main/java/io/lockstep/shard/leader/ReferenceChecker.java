@@ -11,10 +11,12 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.shard.execution.RemoteReference;
+import io.lockstep.shard.execution.RemoteReferences;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import io.lockstep.storage.ByteSlice;
+import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -30,61 +32,50 @@ import org.jspecify.annotations.Nullable;
  * deleted while their foreign key exists, so a positive answer is cached for one revision of the referencing table.
  */
 final class ReferenceChecker {
-    private static final int CACHE_ENTRY_OVERHEAD_BYTES = 128;
 
     /** Receives null, or the error of the statement {@code statementIndex}. */
     interface Callback {
         void onChecked(int statementIndex, @Nullable SqlError error);
     }
 
-    private record CacheKey(int childTableId, int childRevision, ByteKey parentKey) {
-        CacheKey(RemoteReference reference) {
-            this(reference.child().id(), reference.child().revision(), reference.storageKey());
-        }
-
-        int estimateBytes() {
-            return CACHE_ENTRY_OVERHEAD_BYTES + parentKey.bytes().length;
-        }
-    }
-
     private final EventLoop loop;
     private final ClusterView cluster;
     private final ShardClient client;
-    private final long maxCacheBytes;
-    private final ObjectLinkedOpenHashSet<CacheKey> coveredKeys = new ObjectLinkedOpenHashSet<>();
+    private final ByteCache coveredKeys;
     private final List<Check> checksAwaitingCut = new ArrayList<>();
     private @Nullable Cancellable cutListener;
-    private long cacheBytes;
 
     ReferenceChecker(EventLoop loop, ClusterView cluster, ShardClient client, long maxCacheBytes) {
         this.loop = loop;
         this.cluster = cluster;
         this.client = client;
-        this.maxCacheBytes = maxCacheBytes;
+        this.coveredKeys = new ByteCache(() -> maxCacheBytes);
     }
 
-    /** Calls {@code callback} once, within this call if every row is cached. */
-    void check(List<RemoteReference> references, long catalogVersion, int timeoutMillis, Callback callback) {
-        List<RemoteReference> unknown = new ArrayList<>();
-        for (RemoteReference reference : references) {
-            if (!coveredKeys.contains(new CacheKey(reference))) {
-                unknown.add(reference);
+    /** Returns those of {@code references} that are not cached, and need a {@link #check}. */
+    List<RemoteReference> listUnknown(RemoteReferences references) {
+        List<RemoteReference> unknown = null;
+        for (int index = 0; index < references.size(); index++) {
+            ByteSlice key = references.getCacheKey(index);
+            if (coveredKeys.get(computeHash(key), key) == null) {
+                unknown = unknown != null ? unknown : new ArrayList<>();
+                unknown.add(references.copyReference(index));
             }
         }
-        if (unknown.isEmpty()) {
-            callback.onChecked(0, null);
-        } else {
-            new Check(unknown, catalogVersion, callback).start(timeoutMillis);
-        }
+        return unknown != null ? unknown : List.of();
     }
 
-    private void addCoveredKey(CacheKey key) {
-        if (coveredKeys.add(key)) {
-            cacheBytes += key.estimateBytes();
-        }
-        while (cacheBytes > maxCacheBytes) {
-            cacheBytes -= coveredKeys.removeFirst().estimateBytes();
-        }
+    /** Asks the shards of {@code references}, and later calls {@code callback} once. */
+    void check(List<RemoteReference> references, long catalogVersion, int timeoutMillis, Callback callback) {
+        new Check(references, catalogVersion, callback).start(timeoutMillis);
+    }
+
+    private void addCoveredKey(ByteSlice key) {
+        coveredKeys.addKey(computeHash(key), key);
+    }
+
+    private static int computeHash(ByteSlice key) {
+        return (int) KeyCodec.hash(key.array(), key.offset(), key.length());
     }
 
     private void onCut() {
@@ -156,7 +147,7 @@ final class ReferenceChecker {
             Cut cut = cluster.latestCut();
             requiredIndexByShard.entrySet().removeIf(required -> cut.covers(required.getKey(), required.getValue()));
             if (requiredIndexByShard.isEmpty()) {
-                references.forEach(reference -> addCoveredKey(new CacheKey(reference)));
+                references.forEach(reference -> addCoveredKey(new ByteSlice().wrap(reference.cacheKey())));
                 finish(references.getFirst(), null);
             } else if (!finished) {
                 checksAwaitingCut.add(this);

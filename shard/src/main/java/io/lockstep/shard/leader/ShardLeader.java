@@ -8,15 +8,17 @@ import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.work.Computation;
+import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.RowReader;
+import io.lockstep.shard.execution.RowTask;
 import io.lockstep.shard.execution.WouldBlockException;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.RequestHistory;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.ByteSlice;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -184,35 +186,47 @@ public final class ShardLeader {
     private void findRows(ActiveRequest request, Operation.FindRows find) {
         // From that version on, this shard refuses to delete the rows.
         log.advanceCatalog(find.catalogVersion());
-        List<ByteKey> keys = find.storageKeys().stream().map(ByteKey::new).toList();
-        boolean[] exists = new boolean[keys.size()];
-        log.read(request, false, source -> testExistence(source, keys, exists), () -> {
-            List<Object[]> rows = new ArrayList<>();
-            for (int index = 0; index < exists.length; index++) {
-                rows.add(new Object[] {
-                    exists[index] ? log.rows().getWriteIndex(keys.get(index), state.writtenIndex()) : null
-                });
-            }
-            List<StatementResult> results = List.of(StatementResult.ofRows(rows));
-            long appliedIndex = state.appliedPosition().index();
-            if (state.catalogVersion() >= find.catalogVersion()
-                    && rows.stream().allMatch(row -> row[0] instanceof Long index && index <= appliedIndex)) {
-                // Committed rows that cannot be deleted exist under any later leader too.
-                respond(request, new ShardResult(state.shardId(), appliedIndex, false, results, null));
-            } else {
-                confirmAndRespond(request, results);
+        boolean[] exists = new boolean[find.storageKeys().size()];
+        RowTask task = source -> testExistence(source, find.storageKeys(), exists);
+        if (log.tryReadOnLoop(task)) {
+            reportFoundRows(request, find, exists);
+            return;
+        }
+        log.readOffLoop(request, task, () -> {
+            if (!log.isClosed()) {
+                reportFoundRows(request, find, exists);
             }
         });
     }
 
-    private static boolean testExistence(RowReader source, List<ByteKey> keys, boolean[] exists) {
+    private static boolean testExistence(RowReader source, List<byte[]> storageKeys, boolean[] exists) {
+        RowKey key = new RowKey();
         try {
             for (int index = 0; index < exists.length; index++) {
-                exists[index] = source.get(keys.get(index)) != null;
+                key.setToStorageKey(new ByteSlice().wrap(storageKeys.get(index)));
+                exists[index] = source.get(key) != null;
             }
             return true;
         } catch (WouldBlockException e) {
             return false;
+        }
+    }
+
+    private void reportFoundRows(ActiveRequest request, Operation.FindRows find, boolean[] exists) {
+        List<Object[]> rows = new ArrayList<>();
+        RowKey key = new RowKey();
+        for (int index = 0; index < exists.length; index++) {
+            key.setToStorageKey(new ByteSlice().wrap(find.storageKeys().get(index)));
+            rows.add(new Object[] {exists[index] ? state.unwrittenChanges().getWriteIndex(key) : null});
+        }
+        List<StatementResult> results = List.of(StatementResult.ofRows(rows));
+        long appliedIndex = state.appliedIndex();
+        if (state.catalogVersion() >= find.catalogVersion()
+                && rows.stream().allMatch(row -> row[0] instanceof Long index && index <= appliedIndex)) {
+            // Committed rows that cannot be deleted exist under any later leader too.
+            respond(request, new ShardResult(state.shardId(), appliedIndex, false, results, null));
+        } else {
+            confirmAndRespond(request, results);
         }
     }
 
@@ -239,12 +253,8 @@ public final class ShardLeader {
         log.onApplied();
     }
 
-    public void onWritten() {
-        log.onWritten();
-    }
-
     public void onTick() {
-        log.rows().onTick();
+
         transactions.onTick();
     }
 

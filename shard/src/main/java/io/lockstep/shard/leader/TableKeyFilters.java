@@ -1,7 +1,6 @@
 package io.lockstep.shard.leader;
 
-import io.lockstep.shard.state.StorageKeys;
-import io.lockstep.storage.ByteKey;
+import io.lockstep.shard.change.RowKey;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Objects;
@@ -38,19 +37,19 @@ final class TableKeyFilters {
 
     private final int shardId;
     private final LeaderServices services;
-    private final Supplier<LeaderRows.Frozen> freezer;
+    private final Supplier<FrozenRows> freezer;
     private final Long2ObjectMap<TableState> tables = new Long2ObjectOpenHashMap<>();
     private Complete complete = new Complete(new Long2ObjectOpenHashMap<>());
 
     /** The filters that hold every key of their table, by storage id. The map is never modified. */
     record Complete(Long2ObjectMap<KeyFilter> filters) {
-        boolean provesAbsent(ByteKey rowKey) {
-            KeyFilter filter = filters.get(StorageKeys.getStorageId(rowKey.bytes()));
-            return filter != null && !filter.mightContain(rowKey.hashCode());
+        boolean provesAbsent(RowKey rowKey) {
+            KeyFilter filter = filters.get(rowKey.keySpace());
+            return filter != null && !filter.mightContain(rowKey.getHash());
         }
     }
 
-    TableKeyFilters(int shardId, LeaderServices services, Supplier<LeaderRows.Frozen> freezer) {
+    TableKeyFilters(int shardId, LeaderServices services, Supplier<FrozenRows> freezer) {
         this.shardId = shardId;
         this.services = services;
         this.freezer = freezer;
@@ -61,13 +60,13 @@ final class TableKeyFilters {
     }
 
     /** Records a row that the rows returned by the freezer now include. */
-    void onInserted(ByteKey rowKey) {
-        long storageId = StorageKeys.getStorageId(rowKey.bytes());
+    void onInserted(RowKey rowKey) {
+        long storageId = rowKey.keySpace();
         TableState table = tables.computeIfAbsent(storageId, _ -> new TableState());
         table.insertionCount++;
         if (table.filter != null) {
             long previousBytes = table.filter.sizeBytes();
-            table.filter.add(rowKey.hashCode());
+            table.filter.add(rowKey.getHash());
             if (table.filter.sizeBytes() > previousBytes && computeFreeBytes() < 0) {
                 discardFilter(storageId, table);
             }
@@ -85,14 +84,13 @@ final class TableKeyFilters {
     }
 
     private void buildFilter(long storageId, TableState table) {
-        KeyScan scan = Objects.requireNonNullElseGet(
-                table.pausedScan, () -> new KeyScan(StorageKeys.forRow(shardId, storageId, new byte[0])));
+        KeyScan scan = Objects.requireNonNullElseGet(table.pausedScan, () -> new KeyScan(shardId, storageId));
         table.pausedScan = null;
         long maxRowCount = Math.min(
                 table.insertionCount * SCANNED_ROWS_PER_INSERTION, computeFreeBytes() / KeyFilter.BYTES_PER_KEY);
         KeyFilter filter = Objects.requireNonNullElseGet(table.filter, () -> new KeyFilter(0));
         table.filter = filter;
-        LeaderRows.Frozen frozen = freezer.get();
+        FrozenRows frozen = freezer.get();
         services.store
                 .filterReads()
                 .submitLong(
@@ -136,7 +134,7 @@ final class TableKeyFilters {
     }
 
     private long computeFreeBytes() {
-        return services.getCacheBytesPerLeader()
+        return services.getFilterBytesPerLeader()
                 - tables.values().stream().mapToLong(TableState::getSizeBytes).sum();
     }
 }

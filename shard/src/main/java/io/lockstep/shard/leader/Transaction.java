@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class Transaction {
     final LockId.Rows id;
     final LockClaim claim;
-    final long startNanos;
-    final WriteSet writeSet = new WriteSet();
+
+    final WriteSet writeSet;
     /** The definitions under which the earlier requests ran. */
     final List<PlanSchema> usedSchemas = new ArrayList<>();
 
@@ -26,6 +26,9 @@ final class Transaction {
     @Nullable
     TransactionStep runningStep;
 
+    /** Whether the {@link TransactionManager} knows it. One that commits within its first task is never registered. */
+    boolean isRegistered;
+
     /** Whether statements have run, so that the client could not simply repeat its request to another leader. */
     boolean isInteractive;
 
@@ -33,12 +36,13 @@ final class Transaction {
     int idleTickCount;
     int ticksSinceRenewal;
 
+    long startNanos;
     long reservedBytes;
 
-    Transaction(LockId.Rows id, List<byte[]> lockedKeys, long startNanos) {
+    Transaction(LockId.Rows id, List<byte[]> lockedKeys, WriteSet writeSet) {
         this.id = id;
         this.claim = new LockClaim(id, lockedKeys);
-        this.startNanos = startNanos;
+        this.writeSet = writeSet;
     }
 
     boolean isSchemaValidAt(long shardVersion, Catalog catalog) {

@@ -60,20 +60,20 @@ final class TransactionManager {
 
     void execute(ActiveRequest request, Operation.Execute operation, List<CompiledPlan> plans) {
         if (operation.mode() == Mode.READ) {
-            Transaction transaction = new Transaction(READ_ID, List.of(), 0);
+            Transaction transaction = new Transaction(READ_ID, List.of(), services.takeWriteSet());
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
             return;
         }
         LockId.Rows id = new LockId.Rows(request.message.clientId(), operation.transactionId());
-        Transaction transaction = openTransactions.get(id);
+        Transaction transaction = openTransactions.isEmpty() ? null : openTransactions.get(id);
         boolean startsTransaction = transaction == null && operation.keptStatementCount() < 0;
         if (startsTransaction && deferredStarts != null) {
             deferredStarts.add(() -> execute(request, operation, plans));
         } else if (startsTransaction) {
-            transaction = new Transaction(id, operation.shardKeys(), services.loop.nowNanos());
+            transaction = new Transaction(id, operation.shardKeys(), services.takeWriteSet());
             transaction.claim.sharedLocks =
                     Objects.requireNonNullElse(operation.options().sharedLocks(), List.of());
-            openTransactions.put(id, transaction);
+
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
         } else if (transaction == null || transaction.runningStep != null) {
             responder.accept(request, ShardResult.ofError(shardId, TRANSACTION_LOST));
@@ -169,11 +169,21 @@ final class TransactionManager {
         end(transaction);
     }
 
+    void register(Transaction transaction) {
+        if (!transaction.isRegistered) {
+            transaction.isRegistered = true;
+            transaction.startNanos = services.loop.nowNanos();
+            openTransactions.put(transaction.id, transaction);
+        }
+    }
+
     void end(Transaction transaction) {
         transaction.runningStep = null;
-        openTransactions.remove(transaction.id);
-        setReservedBytes(transaction, 0);
-        locks.release(transaction.claim);
+        if (transaction.isRegistered) {
+            openTransactions.remove(transaction.id);
+            setReservedBytes(transaction, 0);
+            locks.release(transaction.claim);
+        }
     }
 
     void close() {

@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,6 +14,7 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.shard.execution.CompiledPlan;
 import io.lockstep.shard.execution.Execution;
+import io.lockstep.shard.execution.RemoteReference;
 import io.lockstep.shard.execution.TableSet;
 import io.lockstep.shard.state.RequestRecord;
 import io.lockstep.sql.SqlError;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes one request of a transaction through its stages: lock, execute, check references on other shards, then propose
  * or confirm. A transaction releases its locks when its entry is appended, not when it commits.
+ *
+ * <p>Most transactions start and commit within one task of the loop, in which no other could observe their locks. So a
+ * transaction on unused shard key values takes its locks only when it is about to outlast that task.
  */
 final class TransactionStep {
     private static final int MAX_LOCK_WAITERS = 4096;
@@ -67,11 +72,13 @@ final class TransactionStep {
 
     void start() {
         transaction.runningStep = this;
-        TableSet tables = TableSet.EMPTY;
-        for (CompiledPlan plan : plans) {
-            tables = tables.union(plan.lockedTables());
+        if (operation.mode() == Mode.READ
+                || (!transaction.isRegistered && context.locks.areKeysUnused(transaction.claim))) {
+            runStatements();
+            return;
         }
-        if (context.locks.acquire(transaction.claim, tables, this::runStatements)) {
+        context.transactions.register(transaction);
+        if (context.locks.acquire(transaction.claim, listLockedTables(), this::runStatements)) {
             runStatements();
         } else if (context.locks.countCompetingWaiters(transaction.claim) > MAX_LOCK_WAITERS) {
             context.services.overloadCounter.increment();
@@ -81,6 +88,25 @@ final class TransactionStep {
             lockTimer = timeoutNanos > 0 && timeoutNanos <= ShardTransaction.LOCK_POLL_INTERVAL_NANOS
                     ? context.services.loop.schedule(timeoutNanos, () -> failLockWait(LOCK_TIMEOUT))
                     : context.services.loop.schedule(ShardTransaction.LOCK_POLL_INTERVAL_NANOS, this::reportBlockers);
+        }
+    }
+
+    private TableSet listLockedTables() {
+        TableSet tables = TableSet.EMPTY;
+        for (CompiledPlan plan : plans) {
+            tables = tables.union(plan.lockedTables());
+        }
+        return tables;
+    }
+
+    /** Must precede everything that lets another request run before this transaction has ended. */
+    private void acquireDeferredLocks() {
+        if (operation.mode() != Mode.READ && !transaction.isRegistered) {
+            context.transactions.register(transaction);
+            checkState(
+                    context.locks.acquire(transaction.claim, listLockedTables(), () -> {}),
+                    "the deferred locks of %s are not free",
+                    transaction.id);
         }
     }
 
@@ -112,32 +138,42 @@ final class TransactionStep {
         for (CompiledPlan plan : plans) {
             context.log.advanceCatalog(plan.catalogVersion());
         }
-        Execution execution = new Execution(
+        Execution execution = context.services.takeExecution();
+        execution.start(
                 context.shardId,
                 context.services.cluster.metadata().shardCount(),
                 operation,
                 plans,
                 transaction.writeSet,
-                context.services.loop.random().nextLong(),
-                context.services.secretRandom);
+                context.services.loop.random().nextLong());
         if (areValid(plans)) {
             execution.setMemoryAllowance(
                     Math.min(
                             context.services.getMaxWriteSetHeapBytes(),
                             transaction.writeSet.estimateHeapBytes() + LargeExecution.computeUnreservedBytes(request)),
                     /* includesBuffers= */ true);
-            context.log.read(
-                    request,
-                    request.isLarge() || transaction.writeSet.hasOpenStatement(),
-                    execution,
-                    () -> onFirstRunEnded(execution));
+            startFirstRun(execution);
         } else {
             finish(execution, ShardResult.STALE_PLAN);
         }
     }
 
+    private void startFirstRun(Execution execution) {
+        if (!request.isLarge() && !transaction.writeSet.hasOpenStatement() && context.log.tryReadOnLoop(execution)) {
+            onFirstRunEnded(execution);
+            return;
+        }
+        acquireDeferredLocks();
+        context.log.readOffLoop(request, execution, () -> {
+            if (!context.log.isClosed()) {
+                onFirstRunEnded(execution);
+            }
+        });
+    }
+
     private void onFirstRunEnded(Execution execution) {
         if (LargeExecution.isRequired(execution, transaction.writeSet)) {
+            acquireDeferredLocks();
             new LargeExecution(
                             context.services,
                             context.log,
@@ -154,21 +190,28 @@ final class TransactionStep {
     }
 
     private void checkReferences(Execution execution) {
+        List<RemoteReference> unknown = context.services.references.listUnknown(execution.remoteReferences());
+        if (unknown.isEmpty()) {
+            checkSchema(execution);
+            return;
+        }
+        acquireDeferredLocks();
         context.services.references.check(
-                execution.remoteReferences(),
+                unknown,
                 context.log.catalogVersion(),
                 operation.options().waitTimeoutMillis(),
                 (statementIndex, error) -> {
                     if (error != null) {
                         execution.failAt(statementIndex, error);
                     }
-                    if (!isAborted()) {
-                        checkSchema(execution);
-                    }
+                    checkSchema(execution);
                 });
     }
 
     private void checkSchema(Execution execution) {
+        if (isAborted()) {
+            return;
+        }
         Catalog catalog = context.services.cluster.metadata().catalog();
         long version = context.log.catalogVersion();
         if (transaction.isSchemaValidAt(version, catalog)) {
@@ -182,6 +225,9 @@ final class TransactionStep {
 
     /** Ends the step. A {@code schemaError} undoes all its statements. */
     private void finish(Execution execution, @Nullable SqlError schemaError) {
+        if (operation.mode() == Mode.CONTINUE || schemaError != null || execution.error() != null) {
+            acquireDeferredLocks();
+        }
         if (schemaError != null) {
             execution.failAt(0, schemaError);
         } else if (operation.mode() == Mode.CONTINUE && !context.transactions.reserveMemory(transaction)) {
@@ -193,6 +239,7 @@ final class TransactionStep {
         }
         List<StatementResult> results = execution.results();
         SqlError error = execution.error();
+        context.services.recycleExecution(execution);
         boolean commits = operation.mode() == Mode.COMMIT && error == null;
         if (commits && !transaction.writeSet.isEmpty()) {
             propose(results);
@@ -201,6 +248,7 @@ final class TransactionStep {
                     request, index -> respond(new ShardResult(context.shardId, index, false, results, error)));
         }
         if (commits || operation.mode() == Mode.READ) {
+            context.services.recycleWriteSet(transaction.writeSet);
             context.transactions.end(transaction);
         } else if (schemaError == null) {
             transaction.becomeIdle(plans);
@@ -233,12 +281,11 @@ final class TransactionStep {
 
     private void propose(List<StatementResult> results) {
         ShardMessage.Request message = request.message;
-        RequestRecord requestRecord = new RequestRecord(
-                message.clientId(),
-                message.sequence(),
-                message.lowestPendingSequence(),
+        long index = context.log.propose(
+                transaction.writeSet,
+                new RequestRecord(message.clientId(), message.sequence(), message.lowestPendingSequence()),
                 ActiveRequest.isKeptForRetry(results) ? results : null);
-        context.log.propose(transaction.writeSet, requestRecord, index -> {
+        context.log.awaitCommit(index, () -> {
             context.services.commitCounter.increment();
             respond(new ShardResult(context.shardId, index, true, results, null));
         });

@@ -7,25 +7,28 @@ import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.work.WorkMeter;
-import io.lockstep.shard.state.OverlayScan;
-import io.lockstep.shard.state.StorageKeys;
+import io.lockstep.shard.change.ChangeView;
+import io.lockstep.shard.change.OverlayScan;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.FragmentExecution;
 import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.ScannedEntry;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StorageException;
 import java.util.Arrays;
-import java.util.NavigableMap;
+import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of a table from a snapshot and the row images that replace its rows. It blocks. */
-final class PageReader implements StateSnapshot.ValueVisitor {
+/** Reads one page of a table from a snapshot and the changes, oldest first, that replace its rows. It blocks. */
+final class PageReader {
     private static final int MAX_PAGE_BYTES = 4 << 20;
 
     /** The result of a read whose first row is wide. It is repeated on {@link ShardStore#wideRowReads}. */
@@ -35,7 +38,7 @@ final class PageReader implements StateSnapshot.ValueVisitor {
     static final Message EXCEEDS_WORK_BUDGET = new Message() {};
 
     private final StateSnapshot snapshot;
-    private final NavigableMap<byte[], Optional<byte[]>> images;
+    private final List<ChangeView> changes;
     private final ScanRequest request;
     private final boolean isBackward;
     private final int maxBytes;
@@ -49,15 +52,11 @@ final class PageReader implements StateSnapshot.ValueVisitor {
     /** The storage key of the first row that did not fit. */
     private byte @Nullable [] unreadKey;
 
-    PageReader(
-            StateSnapshot snapshot,
-            NavigableMap<byte[], Optional<byte[]>> images,
-            ScanRequest request,
-            boolean readsWideRows) {
+    PageReader(StateSnapshot snapshot, List<ChangeView> changes, ScanRequest request, boolean readsWideRows) {
         this.maxRowBytes =
                 readsWideRows ? request.maxRowBytes() : Math.min(request.maxRowBytes(), LargeArrays.MIN_BYTES);
         this.snapshot = snapshot;
-        this.images = images;
+        this.changes = changes;
         this.request = request;
         this.isBackward = request.access() == ScanRequest.Access.BACKWARD;
         this.maxBytes = Math.clamp(request.maxBytes(), 1, MAX_PAGE_BYTES);
@@ -81,11 +80,7 @@ final class PageReader implements StateSnapshot.ValueVisitor {
         try {
             fragment =
                     request.fragment() == null ? null : new FragmentExecution(ScanFragment.decode(request.fragment()));
-            if (request.access() == ScanRequest.Access.ONE_KEY) {
-                readRow();
-            } else {
-                scanRows();
-            }
+            scanRows();
             if (scannedBytes == 0 && refusedRowBytes > 0) {
                 return refusedRowBytes <= request.maxRowBytes()
                         ? STARTS_WITH_WIDE_ROW
@@ -107,47 +102,35 @@ final class PageReader implements StateSnapshot.ValueVisitor {
         }
     }
 
-    private void readRow() {
-        byte[] key = toStorageKey(request.fromKey());
-        byte[] row = images.containsKey(key) ? images.get(key).orElse(null) : snapshot.get(key);
-        if (row != null) {
-            visit(row, row.length);
-        }
-    }
-
-    /** Reading keys doubles the cost of a scan, so it merges by key only from the first image on. */
     private void scanRows() {
         byte[] from = toStorageKey(request.fromKey());
-        byte[] to = toStorageKey(request.toKey());
-        byte[] imageKey = isBackward ? images.lowerKey(to) : images.ceilingKey(from);
-        if (imageKey == null
-                || Arrays.compareUnsigned(imageKey, from) < 0
-                || Arrays.compareUnsigned(imageKey, to) >= 0) {
-            scanSnapshot(from, to);
-        } else if (isBackward) {
-            scanSnapshot(KeyCodec.getSuccessor(imageKey), to);
-            mergeImages(from, KeyCodec.getSuccessor(imageKey));
+        if (request.access() == ScanRequest.Access.ONE_KEY) {
+            OverlayScan.run(
+                    (key, _, _, visitor) -> lookUpRow(key, visitor),
+                    changes,
+                    from,
+                    KeyCodec.getSuccessor(from),
+                    false,
+                    this::addRow);
         } else {
-            scanSnapshot(from, imageKey);
-            mergeImages(imageKey, to);
+            OverlayScan.run(
+                    OverlayScan.Base.of(snapshot, request.isSmall()),
+                    changes,
+                    from,
+                    toStorageKey(request.toKey()),
+                    isBackward,
+                    this::addRow);
         }
     }
 
-    private void scanSnapshot(byte[] from, byte[] to) {
-        unreadKey = snapshot.scanValues(from, to, isBackward, request.isSmall(), this);
-    }
-
-    private void mergeImages(byte[] from, byte[] to) {
-        if (unreadKey == null) {
-            OverlayScan.run(snapshot::scan, images, image -> image.orElse(null), from, to, isBackward, (key, row) -> {
-                unreadKey = visit(row, row.length) ? null : key;
-                return unreadKey == null;
-            });
+    private void lookUpRow(byte[] key, Predicate<ScannedEntry> visitor) {
+        byte[] row = snapshot.get(key);
+        if (row != null) {
+            var _ = visitor.test(ScannedEntry.of(key, row));
         }
     }
 
-    @Override
-    public boolean acceptsLength(int length) {
+    private boolean acceptsLength(int length) {
         if (length > maxRowBytes) {
             refusedRowBytes = length;
             return false;
@@ -162,16 +145,17 @@ final class PageReader implements StateSnapshot.ValueVisitor {
         return true;
     }
 
-    @Override
-    public boolean visit(byte[] buffer, int length) {
-        if (!acceptsLength(length)) {
+    private boolean addRow(ScannedEntry entry) {
+        if (!acceptsLength(entry.getValueLength())) {
+            unreadKey = entry.getKey().toByteArray();
             return false;
         }
-        scannedBytes += 1 + length;
+        ByteSlice row = entry.getValue();
+        scannedBytes += 1 + row.length();
         if (fragment != null) {
-            fragment.addRow(buffer, length);
+            fragment.addRow(row.array(), row.offset(), row.length());
         } else {
-            rows.writeLengthPrefixed(buffer, 0, length);
+            rows.writeLengthPrefixed(row.array(), row.offset(), row.length());
             rowCount++;
         }
         return true;

@@ -2,40 +2,35 @@ package io.lockstep.shard.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.protocol.shard.ShardMessage;
 import io.lockstep.protocol.shard.ShardMessage.ScanRefusal;
 import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
-import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.ReplicatedGroup;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.work.Computation;
+import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.state.AppliedState;
 import io.lockstep.shard.state.ShardStore;
 import io.lockstep.shard.state.StateWriter;
-import io.lockstep.shard.state.StorageKeys;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StorageException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's rows at one index: a later snapshot of the store, plus the before images of the entries in between. */
+/**
+ * A shard's rows at one index: a snapshot of the store, plus the changes up to that index that it may lack, plus the before
+ * images of the later entries that it may have.
+ */
 final class PinnedState {
     private static final int LOG_READ_BYTES = 1 << 20;
     /** The state of a recent cut does not wait for those of old ones. */
     private static final int MAX_UNQUEUED_ENTRY_COUNT = 256;
-
-    private static final int UNDO_OVERHEAD_BYTES = 128;
 
     private static final int MAX_ACTIVE_SCANS = 256;
 
@@ -43,8 +38,8 @@ final class PinnedState {
     private final ShardStore store;
     private final UndoBudget budget;
     private final UndoReadQueue<PinnedState> reads;
-    /** Written only before {@link #ready} is set. */
-    private final NavigableMap<byte[], Optional<byte[]>> beforeImages = new TreeMap<>(Arrays::compareUnsigned);
+    /** Oldest first. Written only before {@link #ready} is set. */
+    private final List<ChangeView> changes = new ArrayList<>();
 
     private final List<Runnable> deferredScans = new ArrayList<>();
     private final Map<Long, Long> renewalNanosByHolderId = new HashMap<>();
@@ -66,32 +61,42 @@ final class PinnedState {
 
     /** Reconstructs the rows at {@code index}, which {@code state} has applied. */
     void load(long index, AppliedState state, ReplicatedGroup group, StateWriter writer) {
-        long snapshotIndex = state.appliedPosition().index();
+        List<ChangeView> unwritten = state.unwrittenChanges().listViewsThrough(index);
+        long unwrittenBytes =
+                unwritten.stream().mapToLong(ChangeView::estimateDetachedBytes).sum();
+        if (budget.tryRetainChanges(this, state.shardId(), state.writtenIndex(), unwrittenBytes)) {
+            unwritten.forEach(view -> changes.add(view.detach()));
+            snapshot = store.data().openSnapshot();
+            loadUndo(new UndoImages(state.shardId()), group, index + 1, state.capturedIndex());
+            return;
+        }
+        long snapshotIndex = state.appliedIndex();
         writer.openSnapshot(state, opened -> {
             snapshot = opened;
             releaseIfUnused();
-            loadUndo(state.shardId(), group, index + 1, snapshotIndex);
+            loadUndo(new UndoImages(state.shardId()), group, index + 1, snapshotIndex);
         });
     }
 
-    private void loadUndo(int shardId, ReplicatedGroup group, long fromIndex, long toIndex) {
+    private void loadUndo(UndoImages images, ReplicatedGroup group, long fromIndex, long toIndex) {
         if (closed) {
-            beforeImages.clear();
             return;
         }
         if (fromIndex > toIndex) {
+            changes.add(images.createView());
             ready = true;
             runDeferredScans();
             return;
         }
         if (toIndex - fromIndex < MAX_UNQUEUED_ENTRY_COUNT) {
-            readUndoPage(shardId, group, fromIndex, toIndex, () -> {});
+            readUndoPage(images, group, fromIndex, toIndex, () -> {});
         } else {
-            reads.submit(this, onFinished -> readUndoPage(shardId, group, fromIndex, toIndex, onFinished));
+            reads.submit(this, onFinished -> readUndoPage(images, group, fromIndex, toIndex, onFinished));
         }
     }
 
-    private void readUndoPage(int shardId, ReplicatedGroup group, long fromIndex, long toIndex, Runnable onFinished) {
+    private void readUndoPage(
+            UndoImages images, ReplicatedGroup group, long fromIndex, long toIndex, Runnable onFinished) {
         group.readEntries(fromIndex, toIndex, LOG_READ_BYTES, entries -> {
             if (closed || entries.isEmpty()) {
                 close();
@@ -100,33 +105,17 @@ final class PinnedState {
             }
             entries.forEach(entry -> store.largeArrays().retain(entry.payload()));
             loop.runBlocking(
-                    () -> addBeforeImages(shardId, entries),
+                    () -> images.addEntries(entries, budget.getMaxBytes()),
                     byteCount -> {
                         entries.forEach(entry -> store.largeArrays().release(entry.payload()));
                         if (!closed) {
                             budget.charge(this, byteCount);
                         }
                         onFinished.run();
-                        loadUndo(shardId, group, entries.getLast().index() + 1, toIndex);
+                        loadUndo(images, group, entries.getLast().index() + 1, toIndex);
                     },
                     store::haltOnFailure);
         });
-    }
-
-    /** Returns their size. It stops once that exceeds the whole budget, which then closes this state. */
-    private long addBeforeImages(int shardId, List<LogEntry> entries) {
-        long byteCount = 0;
-        for (LogEntry entry : entries) {
-            RowChangeCursor change = new RowChangeCursor(entry.payload());
-            while (byteCount <= budget.getMaxBytes() && change.next()) {
-                byte[] key = StorageKeys.forChange(shardId, change);
-                if (!beforeImages.containsKey(key)) {
-                    beforeImages.put(key, Optional.ofNullable(change.copyBefore()));
-                    byteCount += UNDO_OVERHEAD_BYTES + key.length + change.beforeLength();
-                }
-            }
-        }
-        return byteCount;
     }
 
     void scan(ScanRequest request, Consumer<Message> responder) {
@@ -174,9 +163,7 @@ final class PinnedState {
     private Message readPage(StateSnapshot source, ScanRequest request, boolean readsWideRows) {
         boolean isDropped = droppedByStorageId.computeIfAbsent(
                 request.storageId(), _ -> PageReader.isTableDropped(source, request));
-        return isDropped
-                ? new ScanRefusal(true)
-                : new PageReader(source, beforeImages, request, readsWideRows).readPage();
+        return isDropped ? new ScanRefusal(true) : new PageReader(source, changes, request, readsWideRows).readPage();
     }
 
     void hold(long holderId) {
@@ -224,6 +211,7 @@ final class PinnedState {
         if (closed && runningScanCount == 0 && snapshot != null) {
             snapshot.close();
             snapshot = null;
+            changes.clear();
         }
     }
 }

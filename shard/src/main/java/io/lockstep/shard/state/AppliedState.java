@@ -4,83 +4,78 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.RowChangeCursor;
-import io.lockstep.replication.LogEntry;
+import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.shard.change.ChangeView;
+import io.lockstep.shard.change.MergedChanges;
+import io.lockstep.shard.change.RowKey;
+import io.lockstep.shard.change.StorageKeys;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.StateReader;
 import io.lockstep.storage.StateStore;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The applied state of one replica: what the store holds plus the entries that are not written yet. Applying an entry
- * only queues it. Its changes are parsed, sorted and coalesced by the {@link StateWriter}, off the event loop.
+ * only copies its bytes. Its changes are sorted and coalesced by the {@link StateWriter}, off the event loop.
  */
 public final class AppliedState {
     private static final int FORMAT_VERSION = 1;
-    private static final int HISTORY_BATCH_SIZE = 64;
+
     private static final Codec<Header> HEADER_CODEC = Codec.of(Header.class);
 
     record Header(int formatVersion, LogPosition appliedPosition, long catalogVersion, long forgottenThroughIndex) {}
 
-    /** A key whose value is a range of {@code array}, or which is deleted if that is null. */
-    private record Write(byte[] key, byte @Nullable [] array, int offset, int length) {}
-
-    /** The changes up to {@code throughIndex} that the store lacks. Immutable. */
-    record Delta(int shardId, long throughIndex, List<LogEntry> entries, List<KeyValue> metadataWrites) {
-        void addTo(StateStore.Batch batch) {
-            List<Write> writes = new ArrayList<>();
-            for (KeyValue write : metadataWrites) {
-                writes.add(new Write(write.key(), write.value(), 0, write.value() == null ? 0 : write.value().length));
-            }
-            for (LogEntry entry : entries) {
-                RowChangeCursor change = new RowChangeCursor(entry.payload());
-                while (change.nextIncludingIndexEntries()) {
-                    writes.add(new Write(
-                            StorageKeys.forChange(shardId, change),
-                            change.hasAfter() ? change.bytes() : null,
-                            change.afterOffset(),
-                            change.afterLength()));
-                }
-            }
-            // The sort is stable, so the last write of a key is its newest.
-            writes.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
-            for (int index = 0; index < writes.size(); index++) {
-                Write write = writes.get(index);
-                if (index + 1 < writes.size()
-                        && Arrays.equals(write.key(), writes.get(index + 1).key())) {
-                    continue;
-                }
-                if (write.array() == null) {
-                    batch.delete(write.key());
-                } else {
-                    batch.put(write.key(), write.array(), write.offset(), write.length());
-                }
+    /**
+     * The changes up to {@code throughIndex} that the store lacks. Immutable.
+     *
+     * @param metadata the new values of the keys that precede all rows, with null for a deletion
+     */
+    record Delta(
+            int shardId,
+            long throughIndex,
+            NavigableMap<byte[], byte @Nullable []> metadata,
+            List<ChangeView> changes) {
+        void writeTo(StateStore.SortedOutput output) {
+            ByteSlice key = new ByteSlice();
+            ByteSlice value = new ByteSlice();
+            metadata.forEach((metadataKey, bytes) ->
+                    output.write(key.wrap(metadataKey), bytes == null ? null : value.wrap(bytes)));
+            RowKey rowKey = new RowKey();
+            MergedChanges merged = new MergedChanges(changes, false);
+            for (RowChangeCursor change = merged.readNextChange(); change != null; change = merged.readNextChange()) {
+                rowKey.setToChange(shardId, change);
+                output.write(rowKey.getBytes(), change.getAfter(value));
             }
         }
     }
 
     private final int shardId;
     private final RequestHistory history;
-    private final List<LogEntry> unwrittenEntries = new ArrayList<>();
-    /** How many of {@link #unwrittenEntries} belong to deltas that are being written. */
-    private int capturedEntryCount;
-    /** How many of the last {@link #unwrittenEntries} are not in {@link #history} yet. */
-    private int unrecordedEntryCount;
-
-    private LogPosition appliedPosition = LogPosition.ZERO;
-    private long writtenIndex;
+    private final UnwrittenChanges unwrittenChanges;
+    private final ByteSlice requestRecord = new ByteSlice();
+    private long appliedTerm;
+    private long appliedIndex;
+    private long capturedIndex;
     private long catalogVersion;
 
     public AppliedState(int shardId) {
-        this(shardId, new RequestHistory());
+        this(shardId, new RequestHistory(), LogPosition.ZERO, 0);
     }
 
-    private AppliedState(int shardId, RequestHistory history) {
+    private AppliedState(int shardId, RequestHistory history, LogPosition position, long catalogVersion) {
         this.shardId = shardId;
         this.history = history;
+        this.unwrittenChanges = new UnwrittenChanges(position.index());
+        this.appliedTerm = position.term();
+        this.appliedIndex = position.index();
+        this.capturedIndex = position.index();
+        this.catalogVersion = catalogVersion;
     }
 
     /** Returns the stored state, or null if there is none or only part of a snapshot. Blocks. */
@@ -96,12 +91,11 @@ public final class AppliedState {
                 shardId,
                 header.formatVersion(),
                 FORMAT_VERSION);
-        AppliedState state =
-                new AppliedState(shardId, RequestHistory.load(store, shardId, header.forgottenThroughIndex()));
-        state.appliedPosition = header.appliedPosition();
-        state.writtenIndex = header.appliedPosition().index();
-        state.catalogVersion = header.catalogVersion();
-        return state;
+        return new AppliedState(
+                shardId,
+                RequestHistory.load(store, shardId, header.forgottenThroughIndex()),
+                header.appliedPosition(),
+                header.catalogVersion());
     }
 
     public int shardId() {
@@ -109,12 +103,21 @@ public final class AppliedState {
     }
 
     public LogPosition appliedPosition() {
-        return appliedPosition;
+        return new LogPosition(appliedTerm, appliedIndex);
+    }
+
+    public long appliedIndex() {
+        return appliedIndex;
     }
 
     /** Returns an index up to which the store has every change. A running write may have added later ones. */
     public long writtenIndex() {
-        return writtenIndex;
+        return unwrittenChanges.getWrittenIndex();
+    }
+
+    /** Returns an index after which the store has no change. */
+    public long capturedIndex() {
+        return capturedIndex;
     }
 
     public long catalogVersion() {
@@ -122,54 +125,53 @@ public final class AppliedState {
     }
 
     public RequestHistory history() {
-        updateHistory();
         return history;
     }
 
-    /** Works in batches because the history of one shard among many has usually left the CPU cache. */
-    private void updateHistory() {
-        for (; unrecordedEntryCount > 0; unrecordedEntryCount--) {
-            LogEntry entry = unwrittenEntries.get(unwrittenEntries.size() - unrecordedEntryCount);
-            history.add(entry.index(), EntryFormat.copyRequestRecord(entry.payload()));
+    public UnwrittenChanges unwrittenChanges() {
+        return unwrittenChanges;
+    }
+
+    public void apply(EntryView entry) {
+        checkState(entry.index() == appliedIndex + 1, "entry %s follows applied index %s", entry.index(), appliedIndex);
+        appliedTerm = entry.term();
+        appliedIndex = entry.index();
+        // A leader has added its entries when it proposed them.
+        if (appliedIndex > unwrittenChanges.getLastIndex()) {
+            unwrittenChanges.addEntry(appliedIndex, entry.array(), entry.offset(), entry.length());
+        }
+        if (EntryFormat.isTransaction(entry.array(), entry.offset(), entry.length())) {
+            history.add(
+                    appliedIndex,
+                    EntryFormat.getRequestRecord(entry.array(), entry.offset(), entry.length(), requestRecord));
+            requestRecord.clear();
+        } else if (entry.isCommand()) {
+            catalogVersion = EntryFormat.decodeCatalogVersion(entry.toPayload());
         }
     }
 
-    /** Returns the applied transactions after {@link #writtenIndex}. */
-    public List<LogEntry> listUnwrittenEntries() {
-        return List.copyOf(unwrittenEntries);
+    public void discardProposals() {
+        unwrittenChanges.stopLeading(appliedIndex);
     }
 
-    public void apply(LogEntry entry) {
-        checkState(
-                entry.index() == appliedPosition.index() + 1,
-                "entry %s follows applied index %s",
-                entry.index(),
-                appliedPosition.index());
-        appliedPosition = entry.position();
-        if (EntryFormat.isTransaction(entry.payload())) {
-            unwrittenEntries.add(entry);
-            if (++unrecordedEntryCount == HISTORY_BATCH_SIZE) {
-                updateHistory();
-            }
-        } else if (EntryFormat.isCatalogVersion(entry.payload())) {
-            catalogVersion = EntryFormat.decodeCatalogVersion(entry.payload());
-        }
+    /** Returns the heap of the changes that no delta includes yet. */
+    long computeUncapturedBytes() {
+        return unwrittenChanges.computeBytesAfter(capturedIndex);
     }
 
     Delta captureDelta() {
-        updateHistory();
-        List<KeyValue> writes = new ArrayList<>();
-        Header header = new Header(FORMAT_VERSION, appliedPosition, catalogVersion, history.forgottenThroughIndex());
-        writes.add(new KeyValue(StorageKeys.forHeader(shardId), HEADER_CODEC.encode(header)));
-        history.drainChanges(shardId, writes);
-        List<LogEntry> entries = new ArrayList<>(unwrittenEntries.subList(capturedEntryCount, unwrittenEntries.size()));
-        capturedEntryCount = unwrittenEntries.size();
-        return new Delta(shardId, appliedPosition.index(), entries, writes);
+        NavigableMap<byte[], byte @Nullable []> metadata = new TreeMap<>(Arrays::compareUnsigned);
+        Header header = new Header(FORMAT_VERSION, appliedPosition(), catalogVersion, history.forgottenThroughIndex());
+        metadata.put(StorageKeys.forHeader(shardId), HEADER_CODEC.encode(header));
+        history.drainChanges(shardId, metadata);
+        unwrittenChanges.sealThrough(appliedIndex);
+        Delta delta =
+                new Delta(shardId, appliedIndex, metadata, unwrittenChanges.listViews(capturedIndex, appliedIndex));
+        capturedIndex = appliedIndex;
+        return delta;
     }
 
     void markWritten(Delta delta) {
-        unwrittenEntries.subList(0, delta.entries().size()).clear();
-        capturedEntryCount -= delta.entries().size();
-        writtenIndex = delta.throughIndex();
+        unwrittenChanges.removeThrough(delta.throughIndex());
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.KeyCodec;
@@ -34,9 +35,12 @@ public final class DroppedDataCleaner {
     }
 
     /** Schedules the deletion of what {@code catalog} has dropped. The replica must have applied that version. */
-    public void schedule(int shardId, Catalog catalog, Runnable onFinished) {
-        loop.schedule(
-                DELAY_NANOS, () -> writer.submitBatch(batch -> addDeletions(batch, shardId, catalog), onFinished));
+    public void schedule(AppliedState state, Catalog catalog, Runnable onFinished) {
+        long appliedIndex = state.appliedIndex();
+        loop.schedule(DELAY_NANOS, () -> {
+            writer.writeThrough(state, appliedIndex);
+            writer.submitBatch(batch -> addDeletions(batch, state.shardId(), catalog), onFinished);
+        });
     }
 
     private void addDeletions(StateStore.Batch batch, int shardId, Catalog catalog) {

@@ -1,17 +1,20 @@
 package io.lockstep.shard.state;
 
+import com.google.common.collect.Iterables;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.shard.change.StorageKeys;
+import io.lockstep.storage.ByteSlice;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestHistory {
     private static final int MAX_BYTES = 1 << 20;
-    private static final int OUTCOME_OVERHEAD_BYTES = 64;
+
     private static final Codec<Outcome[]> OUTCOMES_CODEC = Codec.of(Outcome[].class);
 
     /** The request {@code sequence} committed at {@code index}. */
@@ -28,49 +31,45 @@ public final class RequestHistory {
         public @Nullable List<StatementResult> decodeResults() {
             return RequestRecord.decodeResults(requestRecord);
         }
-
-        int sizeBytes() {
-            return OUTCOME_OVERHEAD_BYTES + requestRecord.length;
-        }
     }
 
-    /** Clients by their last commit, each with at least one outcome, in log order. */
-    private final Long2ObjectLinkedOpenHashMap<ArrayDeque<Outcome>> clients = new Long2ObjectLinkedOpenHashMap<>();
+    /** Clients by their last commit, each with at least one outcome. */
+    private final Long2ObjectLinkedOpenHashMap<OutcomeQueue> clients = new Long2ObjectLinkedOpenHashMap<>();
 
     private final LongSet changedClientIds = new LongOpenHashSet();
     private long forgottenThroughIndex;
     private long sizeBytes;
 
     static RequestHistory load(StateReader store, int shardId, long forgottenThroughIndex) {
-        List<ArrayDeque<Outcome>> stored = new ArrayList<>();
+        List<List<Outcome>> stored = new ArrayList<>();
         byte[] prefix = StorageKeys.forClients(shardId);
         store.scan(
                 prefix,
                 KeyCodec.prefixEnd(prefix),
                 false,
-                (_, value) -> stored.add(new ArrayDeque<>(List.of(OUTCOMES_CODEC.decode(value)))));
+                (_, value) -> stored.add(List.of(OUTCOMES_CODEC.decode(value))));
         stored.sort(Comparator.comparingLong(outcomes -> outcomes.getLast().index()));
         RequestHistory history = new RequestHistory();
         history.forgottenThroughIndex = forgottenThroughIndex;
-        for (ArrayDeque<Outcome> outcomes : stored) {
+        for (List<Outcome> outcomes : stored) {
+            OutcomeQueue queue = new OutcomeQueue();
+            for (Outcome outcome : outcomes) {
+                history.sizeBytes += queue.addLast(
+                        outcome.sequence(), outcome.index(), new ByteSlice().wrap(outcome.requestRecord()));
+            }
             history.clients.put(
-                    RequestRecord.readWithoutResults(
-                                    new ByteReader(outcomes.getLast().requestRecord()))
+                    RequestRecord.read(new ByteReader(outcomes.getLast().requestRecord()))
                             .clientId(),
-                    outcomes);
-            history.sizeBytes += outcomes.stream().mapToLong(Outcome::sizeBytes).sum();
+                    queue);
         }
         return history;
     }
 
     public @Nullable Outcome find(long clientId, long sequence) {
-        ArrayDeque<Outcome> outcomes = clients.get(clientId);
+        OutcomeQueue outcomes = clients.get(clientId);
         return outcomes == null
                 ? null
-                : outcomes.stream()
-                        .filter(outcome -> outcome.sequence() == sequence)
-                        .findFirst()
-                        .orElse(null);
+                : Iterables.getFirst(outcomes.listOutcomes(candidate -> candidate == sequence), null);
     }
 
     /** Returns the highest index whose outcome was dropped although its client had not finished with it. */
@@ -78,19 +77,22 @@ public final class RequestHistory {
         return forgottenThroughIndex;
     }
 
-    void add(long index, byte[] encodedRecord) {
-        RequestRecord request = RequestRecord.readWithoutResults(new ByteReader(encodedRecord));
-        ArrayDeque<Outcome> outcomes = clients.getAndMoveToLast(request.clientId());
+    void add(long index, ByteSlice requestRecord) {
+        RequestRecord request = RequestRecord.read(
+                new ByteReader(requestRecord.array(), requestRecord.offset(), requestRecord.length()));
+        OutcomeQueue outcomes = clients.getAndMoveToLast(request.clientId());
         if (outcomes == null) {
-            outcomes = new ArrayDeque<>(2);
+            outcomes = new OutcomeQueue();
             clients.put(request.clientId(), outcomes);
         }
-        while (!outcomes.isEmpty() && outcomes.getFirst().sequence() < request.lowestPendingSequence()) {
-            sizeBytes -= outcomes.removeFirst().sizeBytes();
+        while (!outcomes.isEmpty() && outcomes.getFirstSequence() < request.lowestPendingSequence()) {
+            sizeBytes -= outcomes.removeFirst();
         }
-        outcomes.addLast(new Outcome(request.sequence(), index, encodedRecord));
-        sizeBytes += outcomes.getLast().sizeBytes();
-        changedClientIds.add(request.clientId());
+        sizeBytes += outcomes.addLast(request.sequence(), index, requestRecord);
+        if (!outcomes.isChanged) {
+            outcomes.isChanged = true;
+            changedClientIds.add(request.clientId());
+        }
         while (sizeBytes > MAX_BYTES) {
             forgetOldestOutcome();
         }
@@ -98,23 +100,25 @@ public final class RequestHistory {
 
     private void forgetOldestOutcome() {
         long clientId = clients.firstLongKey();
-        ArrayDeque<Outcome> outcomes = clients.get(clientId);
-        Outcome outcome = outcomes.removeFirst();
-        sizeBytes -= outcome.sizeBytes();
-        forgottenThroughIndex = Math.max(forgottenThroughIndex, outcome.index());
+        OutcomeQueue outcomes = clients.get(clientId);
+        forgottenThroughIndex = Math.max(forgottenThroughIndex, outcomes.getFirstIndex());
+        sizeBytes -= outcomes.removeFirst();
         changedClientIds.add(clientId);
         if (outcomes.isEmpty()) {
             clients.remove(clientId);
         }
     }
 
-    /** Appends the writes that bring the store up to date with the changes since the previous call. */
-    void drainChanges(int shardId, List<KeyValue> writes) {
+    /** Adds the values, null for a deletion, that bring the store up to date with the changes since the previous call. */
+    void drainChanges(int shardId, NavigableMap<byte[], byte @Nullable []> valuesByKey) {
         changedClientIds.forEach((long clientId) -> {
-            ArrayDeque<Outcome> outcomes = clients.get(clientId);
-            writes.add(new KeyValue(
-                    StorageKeys.forClient(shardId, clientId),
-                    outcomes == null ? null : OUTCOMES_CODEC.encode(outcomes.toArray(Outcome[]::new))));
+            OutcomeQueue outcomes = clients.get(clientId);
+            byte[] value = null;
+            if (outcomes != null) {
+                outcomes.isChanged = false;
+                value = OUTCOMES_CODEC.encode(outcomes.listOutcomes(_ -> true).toArray(Outcome[]::new));
+            }
+            valuesByKey.put(StorageKeys.forClient(shardId, clientId), value);
         });
         changedClientIds.clear();
     }

@@ -7,41 +7,31 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Names the request that a transaction's log entry answers.
- *
- * @param results the statements' results, or null if they were too large to keep
- */
-public record RequestRecord(
-        long clientId,
-        long sequence,
-        long lowestPendingSequence,
-        @Nullable List<StatementResult> results) {
-    /** Encodes the three identifying numbers first, which is all that {@link RequestHistory} decodes per entry. */
-    public byte[] encode() {
-        ByteWriter output = new ByteWriter(40);
+/** Names the request that a transaction's log entry answers. In the entry, the statements' results follow it. */
+public record RequestRecord(long clientId, long sequence, long lowestPendingSequence) {
+    /** Appends this record and {@code results}, which is null if they were too large to keep. */
+    public void write(ByteWriter output, @Nullable List<StatementResult> results) {
         output.writeLong(clientId);
         output.writeVarLong(sequence);
         output.writeVarLong(sequence - lowestPendingSequence);
         if (results != null) {
             output.writeVarInt(results.size());
-            for (StatementResult result : results) {
-                output.writeVarLong(result.rowCount());
-                output.writeLengthPrefixed(result.packedRows());
+            for (int index = 0; index < results.size(); index++) {
+                output.writeVarLong(results.get(index).rowCount());
+                output.writeLengthPrefixed(results.get(index).packedRows());
             }
         }
-        return output.toByteArray();
     }
 
-    static RequestRecord readWithoutResults(ByteReader input) {
+    static RequestRecord read(ByteReader input) {
         long clientId = input.readLong();
         long sequence = input.readVarLong();
-        return new RequestRecord(clientId, sequence, sequence - input.readVarLong(), null);
+        return new RequestRecord(clientId, sequence, sequence - input.readVarLong());
     }
 
     static @Nullable List<StatementResult> decodeResults(byte[] encoded) {
         ByteReader input = new ByteReader(encoded);
-        readWithoutResults(input);
+        read(input);
         if (!input.hasRemaining()) {
             return null;
         }

@@ -4,6 +4,7 @@ import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateStore;
 import io.lockstep.storage.StateStoreFactory;

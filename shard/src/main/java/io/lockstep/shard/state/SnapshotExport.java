@@ -3,6 +3,7 @@ package io.lockstep.shard.state;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.SnapshotReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
 import org.jspecify.annotations.Nullable;

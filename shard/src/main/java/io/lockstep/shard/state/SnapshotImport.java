@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.replication.SnapshotWriter;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.shard.change.StorageKeys;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

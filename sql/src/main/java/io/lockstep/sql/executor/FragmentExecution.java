@@ -40,13 +40,13 @@ public final class FragmentExecution {
         };
     }
 
-    /** Consumes the row in the first {@code length} bytes of {@code bytes}. May throw {@link SqlException}. */
-    public void addRow(byte[] bytes, int length) {
-        Object[] row = decoder.decodeRow(bytes, 0, length);
+    /** Consumes the row in a range of {@code bytes}. May throw {@link SqlException}. */
+    public void addRow(byte[] bytes, int start, int length) {
+        Object[] row = decoder.decodeRow(bytes, start, length);
         // Decoding a long numeric records work, which takes effect only at a charge.
         WorkMeter.chargeWork(0);
         if (filter.test(row, context)) {
-            reducer.addRow(row, bytes, length);
+            reducer.addRow(row, bytes, start, length);
         }
     }
 
@@ -65,13 +65,13 @@ public final class FragmentExecution {
         return outputRowCount;
     }
 
-    private void writeRow(byte[] bytes, int length) {
-        output.writeLengthPrefixed(bytes, 0, length);
+    private void writeRow(byte[] bytes, int start, int length) {
+        output.writeLengthPrefixed(bytes, start, length);
         outputRowCount++;
     }
 
     private interface Reducer {
-        void addRow(Object[] row, byte[] bytes, int length);
+        void addRow(Object[] row, byte[] bytes, int start, int length);
 
         boolean isFull();
 
@@ -88,12 +88,12 @@ public final class FragmentExecution {
         }
 
         @Override
-        public void addRow(Object[] row, byte[] bytes, int length) {
+        public void addRow(Object[] row, byte[] bytes, int start, int length) {
             scratch.reset();
             int columnCount = columns.length();
-            int runStart = 0;
-            int offset = 0;
-            for (int column = 0; column < columnCount && offset < length; column++) {
+            int runStart = start;
+            int offset = start;
+            for (int column = 0; column < columnCount && offset < start + length; column++) {
                 int fieldEnd = RowCodec.skipField(bytes, offset);
                 if (!columns.get(column)) {
                     scratch.writeBytes(bytes, runStart, offset - runStart);
@@ -103,7 +103,7 @@ public final class FragmentExecution {
                 offset = fieldEnd;
             }
             scratch.writeBytes(bytes, runStart, offset - runStart);
-            writeRow(scratch.array(), scratch.size());
+            writeRow(scratch.array(), 0, scratch.size());
         }
 
         @Override
@@ -125,7 +125,7 @@ public final class FragmentExecution {
         }
 
         @Override
-        public void addRow(Object[] row, byte[] bytes, int length) {
+        public void addRow(Object[] row, byte[] bytes, int start, int length) {
             scratch.reset();
             Rows.writeSortKey(scratch, row, definition.order());
             if (!lastFirst.isEmpty() && lastFirst.size() >= definition.rowLimit()) {
@@ -135,7 +135,7 @@ public final class FragmentExecution {
                 }
                 byteCount -= lastFirst.remove().row().length;
             }
-            lastFirst.add(new Entry(scratch.toByteArray(), Arrays.copyOf(bytes, length)));
+            lastFirst.add(new Entry(scratch.toByteArray(), Arrays.copyOfRange(bytes, start, start + length)));
             byteCount += length;
         }
 
@@ -146,7 +146,7 @@ public final class FragmentExecution {
 
         @Override
         public void flushRows() {
-            lastFirst.forEach(entry -> writeRow(entry.row(), entry.row().length));
+            lastFirst.forEach(entry -> writeRow(entry.row(), 0, entry.row().length));
         }
     }
 
@@ -163,7 +163,7 @@ public final class FragmentExecution {
         }
 
         @Override
-        public void addRow(Object[] row, byte[] bytes, int length) {
+        public void addRow(Object[] row, byte[] bytes, int start, int length) {
             Object[] arguments = Evaluator.evaluateAll(inputs, row, context);
             ValueCosts.chargeRow(arguments);
             GroupTable.Group group = groups.findGroup(arguments);

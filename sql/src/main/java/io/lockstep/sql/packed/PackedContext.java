@@ -3,6 +3,7 @@ package io.lockstep.sql.packed;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.PackedRow;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,14 @@ public class PackedContext implements EvaluationContext {
     public final void setParameters(byte[] bytes, int offset, int length) {
         parameters.wrap(bytes, offset, length);
         decodedParameters = null;
+    }
+
+    /** Like {@link #setParameters}, if the first {@code unchangedCount} have their previous values and the count is the same. */
+    public final void replaceParameters(byte[] bytes, int offset, int length, int unchangedCount) {
+        parameters.wrap(bytes, offset, length);
+        if (decodedParameters != null) {
+            Arrays.fill(decodedParameters, unchangedCount, decodedParameters.length, null);
+        }
     }
 
     /** Releases the parameters, which may be large. */

@@ -1,7 +1,8 @@
-package io.lockstep.shard.state;
+package io.lockstep.shard.change;
 
 import com.google.common.primitives.Ints;
 import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StateReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * shard id,           3, storage id, primary key         table row
  * shard id,           4, storage id, index entry key     entry of a local index
  * </pre>
+ *
+ * Within a shard, a <em>key space</em> stands for the kind and the storage id: it is the storage id, with the sign bit set
+ * for index entries. The unsigned order of key spaces is the order of their keys.
  */
 public final class StorageKeys {
     /** The length of what precedes a primary key or an index entry key. */
@@ -37,15 +41,15 @@ public final class StorageKeys {
         return new byte[] {(byte) (shardId >> Byte.SIZE), (byte) shardId};
     }
 
-    static byte[] forHeader(int shardId) {
+    public static byte[] forHeader(int shardId) {
         return forKind(shardId, HEADER);
     }
 
-    static byte[] forClients(int shardId) {
+    public static byte[] forClients(int shardId) {
         return forKind(shardId, CLIENT);
     }
 
-    static byte[] forClient(int shardId, long clientId) {
+    public static byte[] forClient(int shardId, long clientId) {
         return ByteBuffer.allocate(SHARD_PREFIX_BYTES + 1 + Long.BYTES)
                 .put(forClients(shardId))
                 .putLong(clientId)
@@ -53,45 +57,46 @@ public final class StorageKeys {
     }
 
     public static byte[] forDroppedTable(int shardId, long storageId) {
-        return forTable(shardId, DROPPED_TABLE, storageId, EMPTY, 0, 0);
+        return forTable(shardId, DROPPED_TABLE, storageId, EMPTY);
     }
 
-    static byte[] forRows(int shardId) {
+    public static byte[] forRows(int shardId) {
         return forKind(shardId, ROW);
     }
 
     public static byte[] forRow(int shardId, long storageId, byte[] primaryKey) {
-        return forTable(shardId, ROW, storageId, primaryKey, 0, primaryKey.length);
+        return forTable(shardId, ROW, storageId, primaryKey);
     }
 
     public static byte[] forIndexEntry(int shardId, long storageId, byte[] entryKey) {
-        return forTable(shardId, INDEX_ENTRY, storageId, entryKey, 0, entryKey.length);
+        return forTable(shardId, INDEX_ENTRY, storageId, entryKey);
     }
 
-    public static byte[] forChange(int shardId, RowChangeCursor change) {
-        return forTable(
-                shardId,
-                change.isIndexEntry() ? INDEX_ENTRY : ROW,
-                change.storageId(),
-                change.bytes(),
-                change.keyOffset(),
-                change.keyLength());
+    public static int getIndexKeySpace(int storageId) {
+        return storageId | Integer.MIN_VALUE;
     }
 
-    static int getShardId(byte[] key) {
+    public static int getKeySpace(RowChangeCursor change) {
+        return change.isIndexEntry() ? getIndexKeySpace((int) change.storageId()) : (int) change.storageId();
+    }
+
+    static int getKeySpace(byte[] key) {
+        int storageId = Ints.fromBytes(key[3], key[4], key[5], key[6]);
+        return key[SHARD_PREFIX_BYTES] == INDEX_ENTRY ? getIndexKeySpace(storageId) : storageId;
+    }
+
+    static void writeTablePrefix(ByteWriter output, int shardId, int keySpace) {
+        output.writeShort(shardId);
+        output.writeByte(keySpace < 0 ? INDEX_ENTRY : ROW);
+        output.writeInt(keySpace & Integer.MAX_VALUE);
+    }
+
+    public static int getShardId(byte[] key) {
         return (key[0] & 0xFF) << Byte.SIZE | (key[1] & 0xFF);
     }
 
-    public static boolean isIndexEntry(byte[] key) {
-        return key[SHARD_PREFIX_BYTES] == INDEX_ENTRY;
-    }
-
-    public static long getStorageId(byte[] key) {
-        return Ints.fromBytes(key[3], key[4], key[5], key[6]);
-    }
-
     /** Returns the first key in {@code [from, to)}, or null. */
-    static byte @Nullable [] findFirst(StateReader store, byte[] from, byte[] to) {
+    public static byte @Nullable [] findFirst(StateReader store, byte[] from, byte[] to) {
         List<byte[]> found = new ArrayList<>(1);
         store.scan(from, to, false, (key, _) -> !found.add(key));
         return found.isEmpty() ? null : found.getFirst();
@@ -101,12 +106,12 @@ public final class StorageKeys {
         return new byte[] {(byte) (shardId >> Byte.SIZE), (byte) shardId, kind};
     }
 
-    private static byte[] forTable(int shardId, byte kind, long storageId, byte[] suffix, int offset, int length) {
-        return ByteBuffer.wrap(new byte[TABLE_PREFIX_BYTES + length])
+    private static byte[] forTable(int shardId, byte kind, long storageId, byte[] suffix) {
+        return ByteBuffer.wrap(new byte[TABLE_PREFIX_BYTES + suffix.length])
                 .putShort((short) shardId)
                 .put(kind)
                 .putInt(Math.toIntExact(storageId))
-                .put(suffix, offset, length)
+                .put(suffix)
                 .array();
     }
 }
