@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
 # Measures Lockstep, PostgreSQL and Valkey in turn on the same cores. docs/performance.md describes the method.
-# Usage: [VARIABLE=value ...] bench/compare.sh OUTPUT_DIRECTORY [capacity] [pgbench] [valkey]
+# Usage: [VARIABLE=value ...] bench/compare.sh OUTPUT_DIRECTORY [capacity] [pgbench] [valkey] [soak]
 set -euo pipefail
 
 : "${SERVER_CPUS:=0,1,2,3,4,5}" "${CLIENT_CPUS:=8-$(($(nproc) - 1))}" "${CUSTOMERS:=200000}" "${BEST_SELLER_ORDERS:=3000000}"
 : "${ROUNDS:=3}" "${WARMUP:=45}" "${DURATION:=20}" "${NODE_MEMORY:=24g}" "${PORT:=6400}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
-# BASELINE names the bin/lockstep of another checkout, whose saturated throughput is then measured too.
-# DATA_DIRECTORY keeps the loaded data for a later invocation. By default the data is temporary.
-: "${BASELINE:=}" "${DATA_DIRECTORY:=}"
+# A capacity counts once it has held for HOLD seconds. The soak sends SOAK_RATE operations per second.
+: "${HOLD:=300}" "${CLIENT_THREADS:=8}" "${SOAK_MINUTES:=120}" "${SOAK_RATE:=200000}"
+# BASELINE names the bin/lockstep of another checkout, which is then measured too, with this checkout's client.
+# START_OPTIONS go to both versions' "cluster start". The data is stored below TMPDIR.
+: "${BASELINE:=}" "${SYSTEMS:=lockstep ${BASELINE:+baseline} postgres}" "${START_OPTIONS=--pin-cpus $SERVER_CPUS}"
 
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
 lockstep=$root/bin/lockstep
@@ -15,12 +17,9 @@ output=${1:?give an output directory}
 shift
 suites=${*:-capacity pgbench valkey}
 for suite in $suites; do
-  [[ $suite =~ ^(capacity|pgbench|valkey)$ ]] || { echo "unknown suite: $suite" >&2 && exit 2; }
+  [[ $suite =~ ^(capacity|pgbench|valkey|soak)$ ]] || { echo "unknown suite: $suite" >&2 && exit 2; }
 done
-systems=(lockstep)
-[[ -z $BASELINE ]] || systems+=(baseline)
-[[ $suites == valkey ]] || systems+=(postgres)
-data=$(readlink -m "${DATA_DIRECTORY:-$(mktemp -d)}")
+data=$(mktemp -d)
 running_system=
 export PATH=$POSTGRES_BIN:$PATH LOCKSTEP_URL
 
@@ -32,19 +31,19 @@ run_as_postgres() {
 run_client() { taskset -c "$CLIENT_CPUS" "$@"; }
 
 start_lockstep() {
-  taskset -c "$SERVER_CPUS" "$1" cluster start --data-dir "$data/$running_system" \
-    --node-memory "$NODE_MEMORY" "${@:2}" >/dev/null
+  local options
+  read -r -a options <<<"$START_OPTIONS"
+  taskset -c "$SERVER_CPUS" "$1" cluster start --data-dir "$data/$running_system" --port "$PORT" \
+    --node-memory "$NODE_MEMORY" "${options[@]}" >/dev/null
   LOCKSTEP_URL=$(<"$data/$running_system/url")
 }
 
 start_postgres() {
-  if [[ ! -d $data/postgres ]]; then
-    mkdir "$data/postgres"
-    ((EUID != 0)) || { chmod o+x "$data" && chown nobody "$data/postgres"; }
-    run_as_postgres "$POSTGRES_BIN/initdb" --pgdata "$data/postgres" --username postgres --auth trust --locale C \
-      --encoding UTF8 >/dev/null
-    cat "$root/bench/postgresql.conf" >>"$data/postgres/postgresql.conf"
-  fi
+  mkdir "$data/postgres"
+  ((EUID != 0)) || { chmod o+x "$data" && chown nobody "$data/postgres"; }
+  run_as_postgres "$POSTGRES_BIN/initdb" --pgdata "$data/postgres" --username postgres --auth trust --locale C \
+    --encoding UTF8 >/dev/null
+  cat "$root/bench/postgresql.conf" >>"$data/postgres/postgresql.conf"
   run_as_postgres taskset -c "$SERVER_CPUS" "$POSTGRES_BIN/pg_ctl" --pgdata "$data/postgres" --silent \
     --log "$data/postgres/log" --options "-p $((PORT + 20))" start
   LOCKSTEP_URL=postgresql://postgres@127.0.0.1:$((PORT + 20))/postgres
@@ -54,8 +53,8 @@ start_postgres() {
 start_server() {
   running_system=$1
   case $1 in
-  lockstep) start_lockstep "$lockstep" --port "$PORT" --pin-cpus "$SERVER_CPUS" ;;
-  baseline) start_lockstep "$BASELINE" --port $((PORT + 10)) ;;
+  lockstep) start_lockstep "$lockstep" ;;
+  baseline) start_lockstep "$BASELINE" ;;
   postgres) start_postgres ;;
   valkey)
     taskset -c "${SERVER_CPUS%%,*}" valkey-server --bind 127.0.0.1 --port $((PORT + 21)) --save '' >/dev/null &
@@ -72,36 +71,58 @@ stop_server() {
   valkey) kill "$valkey_pid" && wait "$valkey_pid" ;;
   esac
   running_system=
-}
-
-clean_up() {
-  stop_server
-  [[ -n $DATA_DIRECTORY ]] || rm -rf "$data"
-}
-
-load_data() {
-  echo "== load $1"
-  start_server "$1"
-  run_client "$lockstep" bench load --customers "$CUSTOMERS" --best-seller-orders "$BEST_SELLER_ORDERS" --seed "$$"
-  stop_server
-  touch "$data/$1.loaded"
+  rm -rf "${data:?}"/*
 }
 
 run_mix() {
   local connections=(--write-connections 768)
   [[ $running_system != postgres ]] || connections=(--connections 12 --write-connections 24)
-  run_client "$lockstep" bench run --customers "$CUSTOMERS" --seed "$RANDOM" --threads 4 "${connections[@]}" "$@"
+  run_client "$lockstep" bench run --customers "$CUSTOMERS" --seed "$RANDOM" --threads "$CLIENT_THREADS" "${connections[@]}" "$@"
+}
+
+# Lowers the rate in the report $1 by 8% at a time until it holds the limits. The other arguments are the client's.
+hold_capacity() {
+  local rate attempt
+  rate=$(awk '/writes\/s/ { print $1 + $3 }' "$1.txt")
+  for attempt in 1 2 3 4 5; do
+    echo "== $rate operations/s for $HOLD s"
+    run_mix --rate "$rate" --warmup 5 --duration "$HOLD" --output "$1-hold-$attempt.json" "${@:2}" | tee "$1.txt"
+    if grep -q 'limits: held' "$1.txt"; then return; fi
+    rate=$((rate * 92 / 100))
+  done
 }
 
 # PostgreSQL is sometimes faster without the batching of reads, so it runs both ways and its better result counts.
 measure_capacity() {
-  local batch_millis=(1) millis
+  local batch_millis=(1) millis report
   [[ $running_system != postgres ]] || batch_millis=(0 1)
   for millis in "${batch_millis[@]}"; do
     echo "== capacity $running_system, reads batched for $millis ms, round $1"
-    run_mix --find-capacity --warmup 10 --duration "$DURATION" --read-batch-ms "$millis" \
-      --output "$output/$running_system-${millis}ms-$1.json"
+    report=$output/$running_system-${millis}ms-$1
+    run_mix --find-capacity --warmup 10 --duration "$DURATION" --read-batch-ms "$millis" --skip-verify | tee "$report.txt"
+    hold_capacity "$report" --read-batch-ms "$millis"
   done
+}
+
+print_resource_usage() {
+  local process_ids
+  process_ids=$("$lockstep" cluster status --data-dir "$data/lockstep" | awk 'NR > 1 { print $3 }' | paste -sd ,)
+  echo "minute $1: $(psql "$LOCKSTEP_URL" -Atc 'SELECT sum(order_count) FROM seller_totals') orders," \
+    "resident MiB $(ps -o rss= -p "$process_ids" | awk '{ print int($1 / 1024) }' | paste -sd ' ')," \
+    "disk MiB $(du -sm "$data"/lockstep/node-*/ 2>/dev/null | cut -f 1 | paste -sd ' ')"
+}
+
+run_soak() {
+  local client_pid minute
+  echo "== soak, round $1"
+  run_mix --rate "$SOAK_RATE" --warmup 0 --duration $((SOAK_MINUTES * 60)) --read-batch-ms 1 --output "$output/soak-$1.json" &
+  client_pid=$!
+  for ((minute = 0; minute < SOAK_MINUTES; minute++)); do
+    sleep 60 &
+    print_resource_usage "$minute"
+    wait $!
+  done
+  wait "$client_pid"
 }
 
 # pgbench connects to one host, so each node gets a process with its share of the clients.
@@ -143,29 +164,28 @@ measure_against_valkey() {
   done
 }
 
+# Every round loads new data, because a run adds more orders than the load did.
 measure_system() {
   start_server "$1"
+  echo "== load $1, round $2"
+  run_client "$lockstep" bench load --customers "$CUSTOMERS" --best-seller-orders "$BEST_SELLER_ORDERS" --seed $(($$ + $2))
   echo "== warm-up $1, round $2"
   run_mix --warmup 0 --duration "$WARMUP" --skip-verify | grep 'reads/s'
-  if [[ $1 == baseline ]]; then
-    echo "== saturated baseline, round $2"
-    run_mix --warmup 10 --duration 10 --skip-verify | grep 'reads/s'
-  else
-    [[ $suites != *capacity* ]] || measure_capacity "$2"
-    [[ $suites != *pgbench* ]] || measure_pgbench "$2"
-    [[ $suites != *valkey* || $1 != lockstep ]] || measure_against_valkey "$2"
+  [[ $suites != *capacity* ]] || measure_capacity "$2"
+  [[ $suites != *pgbench* ]] || measure_pgbench "$2"
+  if [[ $1 == lockstep ]]; then
+    [[ $suites != *soak* ]] || run_soak "$2"
+    [[ $suites != *valkey* ]] || measure_against_valkey "$2"
   fi
   stop_server
 }
 
-trap clean_up EXIT
-mkdir -p "$output" "$data"
+trap 'stop_server && rmdir "$data"' EXIT
+mkdir -p "$output"
 exec > >(tee "$output/results.txt")
-for system in "${systems[@]}"; do
-  [[ -e $data/$system.loaded ]] || load_data "$system"
-done
+[[ $suites =~ capacity|pgbench ]] || SYSTEMS=lockstep
 for round in $(seq "$ROUNDS"); do
-  for system in "${systems[@]}"; do
+  for system in $SYSTEMS; do
     measure_system "$system" "$round"
   done
 done
