@@ -138,7 +138,7 @@ public final class Analyzer {
                         output.type().isObjectIdentifier() && !output.type().is(TypeKind.OID)
                                 ? analysis.getFactory().coerce(output, SqlType.TEXT, CastContext.EXPLICIT)
                                 : output);
-        return new BoundQuery(Optimizer.optimize(query.plan()), query.columns());
+        return new BoundQuery(Optimizer.optimizeQuery(query.plan()), query.columns());
     }
 
     private static WritePlan.Lock createLock(Plan plan) {

@@ -153,7 +153,7 @@ final class InsertBinder {
                                         .withPadding()
                                 : SqlType.TEXT);
         checkWidth(insert, query.columns().size(), columns);
-        return Optimizer.optimize(query.mapOutputs((output, index) ->
+        return Optimizer.optimizeQuery(query.mapOutputs((output, index) ->
                         target.assignValue(columns.get(index), output, insert.overridesSystemValue()))
                 .plan());
     }

@@ -155,7 +155,7 @@ final class ModificationBinder {
     private Command.Write createRepeatedWrite(WritePlan plan, Plan rows, ParameterHoister hoister) {
         return new Command.Write(
                 plan,
-                Optimizer.optimize(new Plan.Project(rows, hoister.getHoistedExpressions())),
+                Optimizer.optimizeQuery(new Plan.Project(rows, hoister.getHoistedExpressions())),
                 List.of(),
                 createKeyChangeCheck(plan));
     }

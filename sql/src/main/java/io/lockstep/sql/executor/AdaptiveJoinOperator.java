@@ -1,13 +1,11 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.TuningConfig;
-import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.FilterPushdown;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
-import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -82,17 +80,12 @@ final class AdaptiveJoinOperator implements Operator {
         List<Expression> conjuncts = new ArrayList<>();
 
         for (int i = 0; i < keys.size(); i++) {
-            SqlType type = keys.get(i).type();
+
             List<?> values = otherRows.collectValues(firstKeyColumn + i);
             if (keys.get(i) instanceof Expression.Column
-                    && type.hasCanonicalValues()
-                    && !type.isArray()
-                    && values.size() <= KeyListLimits.computeMaxLength(input, conjuncts, tuning)) {
-                conjuncts.add(new Expression.ArrayComparison(
-                        ComparisonOperator.EQUAL,
-                        keys.get(i),
-                        new Expression.Literal(values, type.arrayType()),
-                        false));
+                    && KeyLists.isListable(keys.get(i).type())
+                    && values.size() <= KeyLists.computeMaxLength(input, conjuncts, tuning)) {
+                conjuncts.add(KeyLists.createKeyList(keys.get(i), values));
             }
         }
         return inputs.createInput(FilterPushdown.push(input, conjuncts), keys);

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BinaryOperator;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,19 @@ final class OperatorFactory {
     private final List<Runnable> closeActions = new ArrayList<>();
     private final Map<Integer, Evaluator> uncorrelatedSubqueries = new HashMap<>();
 
+    private final Map<String, Supplier<Operator>> localScans = new HashMap<>();
+
+    /** The scans of the subqueries that {@link #compileExpressions} met in its last call. */
+    private final List<CorrelatedScan> correlatedScans = new ArrayList<>();
+
     /** The factory of the enclosing query, if this is the one of a subquery. */
     private final @Nullable OperatorFactory parent;
+
+    /** Returns the output for {@code row}, or null to omit it. */
+    @FunctionalInterface
+    private interface RowFunction {
+        Object @Nullable [] apply(Evaluator[] evaluators, Object[] row);
+    }
 
     OperatorFactory(ExecutionTask task, ScanProvider scans) {
         this(task, scans, null);
@@ -58,6 +70,24 @@ final class OperatorFactory {
         closeActions.forEach(Runnable::run);
         closeActions.clear();
         uncorrelatedSubqueries.clear();
+        localScans.clear();
+    }
+
+    /** Returns a factory for a subquery, which is closed separately. */
+    OperatorFactory createChild() {
+        return new OperatorFactory(task, scans, this);
+    }
+
+    /** Returns a leaf that reads an operator from {@code rows}, until this factory is closed. */
+    Plan defineLocalScan(List<SqlType> types, Supplier<Operator> rows) {
+        String name = "local rows " + localScans.size();
+        localScans.put(name, rows);
+        return Plans.scanIntermediateResult(name, types);
+    }
+
+    Evaluator[] compileExpressions(List<Expression> expressions) {
+        correlatedScans.clear();
+        return compiler.createEvaluators(expressions);
     }
 
     /** Creates an operator from which at most {@code rowLimit} rows are read. */
@@ -71,7 +101,7 @@ final class OperatorFactory {
             case Plan.Values node -> createValues(node);
             case Plan.Unnest node -> new UnnestOperator(task, appendColumns(node.input(), List.of(node.array())));
             case Plan.Filter node -> createFilter(node);
-            case Plan.Project node -> addProjection(createOperator(node.input(), rowLimit), node.expressions());
+            case Plan.Project node -> createMap(node.input(), rowLimit, node.expressions(), this::projectRow);
             case Plan.Join node -> createJoin(node);
             case Plan.Aggregate node -> createAggregate(node);
             case Plan.Distinct node ->
@@ -97,24 +127,33 @@ final class OperatorFactory {
     }
 
     private Operator createScan(ScanQuery query) {
+        Supplier<Operator> localRows =
+                query.scan() instanceof Plan.SystemScan scan ? localScans.get(scan.name()) : null;
+        if (localRows != null) {
+            return applyScanQuery(query, localRows, query.order());
+        }
         RowSource outputs = scans.openOutputs(query);
         if (outputs != null) {
             Operator rows = readSource(outputs);
             return createLimit(query.limit(), query.offset(), _ -> rows);
         }
         List<SortKey> order = query.order().isEmpty() || scans.isOrdered(query) ? List.of() : query.order();
+        return applyScanQuery(query, () -> readSource(scans.openScan(query)), order);
+    }
+
+    private Operator applyScanQuery(ScanQuery query, Supplier<Operator> rows, List<SortKey> order) {
         return addProjection(
                 createLimit(
                         query.limit(),
                         query.offset(),
-                        limit -> addSort(addFilter(readSource(scans.openScan(query)), query.filter()), order, limit)),
+                        limit -> addSort(addFilter(rows.get(), query.filter()), order, limit)),
                 query.outputs());
     }
 
     private Operator createFilter(Plan.Filter node) {
         SubqueryCondition condition = scans.acceptsKeyFilters() ? SubqueryCondition.find(node) : null;
         if (condition == null) {
-            return addFilter(createOperator(node.input()), node.predicate());
+            return createMap(node.input(), Long.MAX_VALUE, List.of(node.predicate()), this::filterRow);
         }
         Evaluator subquery = compiler.createEvaluator(condition.subquery());
         return ConcatOperator.createLazily(() -> {
@@ -190,7 +229,7 @@ final class OperatorFactory {
         }
         AggregateDefinition definition = AggregateDefinition.of(node);
         return new AggregateOperator(
-                task, definition, addProjection(createOperator(node.input()), definition.inputs()), 0);
+                task, definition, createMap(node.input(), Long.MAX_VALUE, definition.inputs(), this::projectRow), 0);
     }
 
     private Operator createLimit(
@@ -203,25 +242,47 @@ final class OperatorFactory {
         return new LimitOperator(() -> Evaluator.evaluateAll(bounds, Rows.EMPTY, task.context()), inputFactory);
     }
 
+    /** Creates {@code input} and maps its rows with {@code expressions}, whose correlated subqueries read in batches. */
+    private Operator createMap(Plan input, long rowLimit, List<Expression> expressions, RowFunction function) {
+        Evaluator[] evaluators = compileExpressions(expressions);
+        List<CorrelatedScan> batchedScans = List.copyOf(correlatedScans);
+        // Reading ahead would add side effects.
+        boolean isBatched =
+                !batchedScans.isEmpty() && scans.acceptsKeyFilters() && !Expressions.callsVolatileFunction(input);
+        Operator rows = createOperator(input, rowLimit);
+        return new MapOperator(
+                isBatched ? new SubqueryBatchOperator(task, rows, batchedScans) : rows,
+                row -> function.apply(evaluators, row));
+    }
+
     private Operator addFilter(Operator input, Expression predicate) {
-        Evaluator evaluator = compiler.createEvaluator(predicate);
-        return predicate.equals(Expressions.TRUE)
-                ? input
-                : new MapOperator(input, row -> evaluator.test(row, task.context()) ? row : null);
+        if (predicate.equals(Expressions.TRUE)) {
+            return input;
+        }
+        Evaluator[] evaluators = compileExpressions(List.of(predicate));
+        return new MapOperator(input, row -> filterRow(evaluators, row));
     }
 
     private Operator addProjection(Operator input, List<Expression> expressions) {
-        Evaluator[] evaluators = compiler.createEvaluators(expressions);
-        return new MapOperator(
-                input, row -> task.admitComputedRow(Evaluator.evaluateAll(evaluators, row, task.context())));
+        Evaluator[] evaluators = compileExpressions(expressions);
+        return new MapOperator(input, row -> projectRow(evaluators, row));
     }
 
-    private Operator appendColumns(Plan input, List<Expression> expressions) {
-        Evaluator[] evaluators = compiler.createEvaluators(expressions);
-        return new MapOperator(
-                createOperator(input),
-                row -> task.admitComputedRow(ObjectArrays.concat(
+    Operator appendColumns(Plan input, List<Expression> expressions) {
+        return createMap(
+                input,
+                Long.MAX_VALUE,
+                expressions,
+                (evaluators, row) -> task.admitComputedRow(ObjectArrays.concat(
                         row, Evaluator.evaluateAll(evaluators, row, task.context()), Object.class)));
+    }
+
+    private Object @Nullable [] filterRow(Evaluator[] predicate, Object[] row) {
+        return predicate[0].test(row, task.context()) ? row : null;
+    }
+
+    private Object[] projectRow(Evaluator[] evaluators, Object[] row) {
+        return task.admitComputedRow(Evaluator.evaluateAll(evaluators, row, task.context()));
     }
 
     private Operator addSort(Operator input, List<SortKey> keys, long rowLimit) {
@@ -243,12 +304,10 @@ final class OperatorFactory {
     }
 
     private Evaluator createSubqueryEvaluator(Expression.Subquery subquery) {
-        SubqueryEvaluator evaluator = new SubqueryEvaluator(
-                task,
-                subquery,
-                compiler.createEvaluators(subquery.arguments()),
-                new OperatorFactory(task, scans, this));
+        SubqueryEvaluator evaluator =
+                new SubqueryEvaluator(task, subquery, compiler.createEvaluators(subquery.arguments()), createChild());
         closeActions.add(evaluator::close);
+        correlatedScans.addAll(evaluator.correlatedScans());
         return evaluator;
     }
 }

@@ -51,6 +51,6 @@ record SubqueryCondition(Expression conjunct, Expression.Subquery subquery, Plan
     /** Returns whether reading one key range for each value of {@code result} is better than a scan. */
     boolean isSelective(@Nullable Object result, TuningConfig tuning) {
         return !(result instanceof List<?> values)
-                || values.size() <= KeyListLimits.computeMaxLength(remainder, List.of(), tuning);
+                || values.size() <= KeyLists.computeMaxLength(remainder, List.of(), tuning);
     }
 }

@@ -31,6 +31,7 @@ final class SubqueryEvaluator implements Evaluator {
     private final OperatorMemory memory;
     private final List<@Nullable Object> values = new ArrayList<>();
     private final boolean isVolatile;
+    private final List<CorrelatedScan> correlatedScans;
 
     private Object @Nullable [] currentArguments;
     private @Nullable Operator running;
@@ -44,6 +45,11 @@ final class SubqueryEvaluator implements Evaluator {
         this.operators = operators;
         this.isVolatile = Expressions.isVolatile(subquery);
         this.memory = task.createReservation();
+        this.correlatedScans = CorrelatedScan.findAll(task, subquery, operators);
+    }
+
+    List<CorrelatedScan> correlatedScans() {
+        return correlatedScans;
     }
 
     @Override
@@ -53,7 +59,8 @@ final class SubqueryEvaluator implements Evaluator {
         if (running == null && isOutdated) {
             task.chargeWork(START_WORK_UNITS);
             memory.release();
-            running = operators.createOperator(bindOuterValues(subquery.plan(), outerValues));
+            running =
+                    operators.createOperator(bindOuterValues(substituteLoadedRows(subquery.plan(), row), outerValues));
             currentArguments = outerValues;
         }
         if (running != null) {
@@ -83,6 +90,14 @@ final class SubqueryEvaluator implements Evaluator {
         return new SearchableArray(values.toArray());
     }
 
+    private Plan substituteLoadedRows(Plan plan, Object[] outerRow) {
+        Plan node = plan;
+        for (CorrelatedScan scan : correlatedScans) {
+            node = scan.substituteRows(node, outerRow, operators);
+        }
+        return Plans.mapInputs(node, input -> substituteLoadedRows(input, outerRow));
+    }
+
     private static Plan bindOuterValues(Plan plan, Object[] outerValues) {
         UnaryOperator<Expression> rule = node -> node instanceof Expression.OuterReference reference
                 ? new Expression.Literal(outerValues[reference.index()], reference.type())
@@ -103,6 +118,7 @@ final class SubqueryEvaluator implements Evaluator {
 
     void close() {
         stopRun();
+        correlatedScans.forEach(CorrelatedScan::reset);
         memory.release();
     }
 }

@@ -154,6 +154,24 @@ public final class Expressions {
         return !anyMatch(expression, node -> getVolatility(node) != Volatility.IMMUTABLE);
     }
 
+    /** Returns whether {@code expression} may be evaluated on additional rows: no row makes it fail or have an effect. */
+    public static boolean isSafeOnAnyRow(Expression expression) {
+        return !anyMatch(expression, node -> switch (node) {
+            case Expression.Subquery _ -> true;
+            case Expression.Call _, Expression.Cast _ ->
+                isVolatileNode(node)
+                        || anyMatch(
+                                node,
+                                leaf -> leaf instanceof Expression.Column || leaf instanceof Expression.OuterReference);
+            default -> false;
+        });
+    }
+
+    /** Returns whether {@code expression} reads the row of the enclosing query. */
+    public static boolean isCorrelated(Expression expression) {
+        return anyMatch(expression, Expression.OuterReference.class::isInstance);
+    }
+
     /** Returns whether two evaluations within one statement may differ. */
     public static boolean isVolatile(Expression expression) {
         return anyMatch(expression, Expressions::isVolatileNode);

@@ -51,7 +51,9 @@ final class JoinPushdown {
                         Expression.Comparison(ComparisonOperator operator, Expression first, Expression second)
                 && operator == ComparisonOperator.EQUAL
                 && (addKey(first, second) || addKey(second, first)))) {
-            residual.add(conjunct);
+            // A filter reads the rows of its subqueries in batches, which a residual cannot.
+            (join.kind() == Plan.JoinKind.INNER && Expressions.containsSubquery(conjunct) ? outputFilter : residual)
+                    .add(conjunct);
         }
     }
 

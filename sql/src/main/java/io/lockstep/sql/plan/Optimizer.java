@@ -13,6 +13,11 @@ public final class Optimizer {
         return optimizeSubqueries(simplify(ColumnPruner.prune(FilterPushdown.push(plan, List.of()))));
     }
 
+    /** Like {@link #optimize}, with the rewrites that would change the layout of a stored view's state. */
+    public static Plan optimizeQuery(Plan plan) {
+        return optimize(ImpliedConjuncts.addTo(plan));
+    }
+
     /** Optimizes the plan of each subquery in {@code expression}. */
     public static Expression optimizeSubqueries(Expression expression) {
         return Expressions.rewrite(

@@ -65,24 +65,12 @@ final class SubqueryDecorrelator {
             return subquery;
         }
         List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
-        conjuncts.removeIf(conjunct -> conjunct
-                        instanceof
-                        Expression.Comparison(ComparisonOperator operator, Expression first, Expression second)
-                && operator == ComparisonOperator.EQUAL
-                && (addKey(first, second, arguments) || addKey(second, first, arguments)));
+        conjuncts.removeIf(conjunct -> addKey(CorrelationKey.match(conjunct, arguments)));
         return Plans.addFilter(filter.input(), conjuncts);
     }
 
-    private boolean addKey(Expression outer, Expression inner, List<Expression> arguments) {
-        if (!isCorrelated(outer)
-                || isCorrelated(inner)
-                || !Expressions.getReferencedColumns(outer).isEmpty()) {
-            return false;
-        }
-        outerKeys.add(Expressions.rewrite(
-                outer,
-                node -> node instanceof Expression.OuterReference reference ? arguments.get(reference.index()) : node));
-        return innerKeys.add(inner);
+    private boolean addKey(@Nullable CorrelationKey key) {
+        return key != null && outerKeys.add(key.outer()) && innerKeys.add(key.inner());
     }
 
     private @Nullable Plan createSemiJoin(Plan input, Plan rows, boolean isNegated) {
@@ -110,11 +98,7 @@ final class SubqueryDecorrelator {
     }
 
     private static boolean isCorrelated(Plan plan) {
-        return Plans.getExpressions(plan).stream().anyMatch(SubqueryDecorrelator::isCorrelated)
+        return Plans.getExpressions(plan).stream().anyMatch(Expressions::isCorrelated)
                 || Plans.getInputs(plan).stream().anyMatch(SubqueryDecorrelator::isCorrelated);
-    }
-
-    private static boolean isCorrelated(Expression expression) {
-        return Expressions.anyMatch(expression, Expression.OuterReference.class::isInstance);
     }
 }

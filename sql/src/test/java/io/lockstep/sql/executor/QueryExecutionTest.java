@@ -55,6 +55,8 @@ class QueryExecutionTest {
     private final Set<RowSource> openSources = new HashSet<>();
     private long spilledBytes;
     private int fetchCount;
+    private int scanCount;
+    private boolean acceptsKeyFilters;
 
     @Test
     void sortsInMemoryAndOnDisk() {
@@ -135,8 +137,24 @@ class QueryExecutionTest {
 
     @Test
     void resumesCorrelatedSubqueryAcrossPages() {
-        List<Object[]> outer = generateRows(50, 300);
-        List<Object[]> inner = generateRows(400, 300);
+        assertExistsRows(generateRows(50, 300), generateRows(400, 300), SMALL_MEMORY_BYTES);
+    }
+
+    @Test
+    void correlatedSubqueryScansOncePerBatch() {
+        acceptsKeyFilters = true;
+        assertExistsRows(generateRows(3000, 2000), generateRows(1000, 2000), LARGE_MEMORY_BYTES);
+        assertThat(scanCount).isLessThan(20);
+    }
+
+    @Test
+    void correlatedSubqueryRunsPerRowIfItsBatchExceedsMemory() {
+        acceptsKeyFilters = true;
+        assertExistsRows(generateRows(100, 4), generateRows(6000, 3), SMALL_MEMORY_BYTES);
+        assertThat(scanCount).isGreaterThan(50);
+    }
+
+    private void assertExistsRows(List<Object[]> outer, List<Object[]> inner, long memoryBytes) {
         Plan matching = new Plan.Filter(
                 createScan(inner),
                 new Expression.Comparison(
@@ -145,7 +163,7 @@ class QueryExecutionTest {
                 createScan(outer),
                 new Expression.Subquery(0, Expression.SubqueryKind.EXISTS, matching, List.of(KEY), SqlType.BOOLEAN));
 
-        assertThat(executePlan(plan, SMALL_MEMORY_BYTES))
+        assertThat(executePlan(plan, memoryBytes))
                 .isNotEmpty()
                 .isEqualTo(outer.stream()
                         .filter(a -> a[0] != null && inner.stream().anyMatch(b -> a[0].equals(b[0])))
@@ -211,7 +229,18 @@ class QueryExecutionTest {
         QueryExecution execution = new QueryExecution(
                 plan,
                 EvaluationContext.EMPTY,
-                this::openScan,
+                new ScanProvider() {
+                    @Override
+                    public RowSource openScan(ScanQuery query) {
+                        scanCount++;
+                        return openRelation(query);
+                    }
+
+                    @Override
+                    public boolean acceptsKeyFilters() {
+                        return acceptsKeyFilters;
+                    }
+                },
                 new ExecutionResources(runtime.loop(0), runtime.disk(), memory, TuningConfig.DEFAULT));
         List<String> rows = new ArrayList<>();
         List<Object> responses = new ArrayList<>();
@@ -235,7 +264,7 @@ class QueryExecutionTest {
         return rows;
     }
 
-    private RowSource openScan(ScanQuery query) {
+    private RowSource openRelation(ScanQuery query) {
         Iterator<List<Object[]>> pages = Lists.partition(
                         requireNonNull(relations.get(query.scan().name())), 150)
                 .iterator();

@@ -48,7 +48,13 @@ final class RandomQueries {
         From from = random.nextInt(8) == 0
                 ? combineItems(combineItems(generateFrom(0), ", ", generateFrom(0)), ", ", generateFrom(0))
                 : generateFrom(depth);
-        String source = " FROM " + from.sql + pickOne("", " WHERE " + generatePredicate(from, depth));
+        String source = " FROM " + from.sql
+                + switch (random.nextInt(8)) {
+                    case 0, 1, 2 -> " WHERE " + generatePredicate(from, depth);
+                    case 3 -> " WHERE " + repeatInBranches(generatePredicate(from, 0), from);
+                    case 4 -> " WHERE " + generateSubqueryCondition(from, Math.max(depth, 1));
+                    default -> "";
+                };
         if (random.nextInt(4) == 0) {
             String key = generateColumn(from);
             return "SELECT %s, count(*), max(%s), count(DISTINCT %s) FILTER (WHERE %s)%s GROUP BY 1%s"
@@ -76,14 +82,20 @@ final class RandomQueries {
         From left = generateFrom(depth - 1);
         From right = generateFrom(random.nextInt(depth));
         From both = combineItems(left, pickOne(" JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN "), right);
-        return new From(
-                "(%s ON %s = %s%s)"
-                        .formatted(
-                                both.sql,
-                                generateColumn(left),
-                                generateColumn(right),
-                                pickOne("", " AND " + generatePredicate(both, 0))),
-                both.aliases);
+        String equality = generateColumn(left) + " = " + generateColumn(right);
+        String condition =
+                pickOne(equality, equality + " AND " + generatePredicate(both, 0), repeatInBranches(equality, both));
+        return new From("(%s ON %s)".formatted(both.sql, condition), both.aliases);
+    }
+
+    private String repeatInBranches(String conjunct, From from) {
+        return "((%s AND %s) OR (%s AND %s AND %s))"
+                .formatted(
+                        conjunct,
+                        generatePredicate(from, 0),
+                        generatePredicate(from, 0),
+                        conjunct,
+                        generatePredicate(from, 0));
     }
 
     private String generatePredicate(From from, int depth) {
@@ -95,18 +107,28 @@ final class RandomQueries {
             case 5 -> generateValue(from) + pickOne(" < ", " <> ", " >= ") + generateValue(from);
             case 6, 7 -> generateColumn(from) + pickOne(" IS NULL", " IS NOT NULL", " IN (2, 0)", " IN (1, NULL)");
             case 8 -> "(%s, %s) %s (1, 2)".formatted(generateColumn(from), generateColumn(from), pickOne("<", ">="));
-            default -> {
-                From inner = generateFrom(depth - 1);
-                String template = pickOne(
-                        "EXISTS (SELECT 1",
-                        "NOT EXISTS (SELECT 1",
-                        "%s IN (SELECT %s",
-                        "%s NOT IN (SELECT %s",
-                        "%s = (SELECT max(%s)");
-                yield template.formatted(generateValue(from), generateColumn(inner)) + " FROM " + inner.sql + " WHERE "
-                        + generatePredicate(combineItems(from, ", ", inner), depth - 1) + ")";
-            }
+            default -> generateSubqueryCondition(from, depth);
         };
+    }
+
+    private String generateSubqueryCondition(From from, int depth) {
+        From inner = generateFrom(depth - 1);
+        String template = pickOne(
+                "EXISTS (SELECT 1%3$s)",
+                "NOT EXISTS (SELECT 1%3$s)",
+                "%s IN (SELECT %s%s)",
+                "%s NOT IN (SELECT %s%s)",
+                "%s = (SELECT max(%s)%s)",
+                "%s < (SELECT count(%s)%s)",
+                "%s <> (SELECT %s%s ORDER BY 1 LIMIT 1)");
+        String correlation = Stream.generate(() -> generateValue(inner) + " = " + generateValue(from) + " AND ")
+                .limit(random.nextInt(3))
+                .collect(Collectors.joining());
+        return template.formatted(
+                generateValue(from),
+                generateColumn(inner),
+                " FROM " + inner.sql + " WHERE " + correlation
+                        + generatePredicate(combineItems(from, ", ", inner), depth - 1));
     }
 
     private String generateValue(From from) {

@@ -1,20 +1,35 @@
 package io.lockstep.sql.executor;
 
 import io.lockstep.runtime.TuningConfig;
+import io.lockstep.sql.expression.ComparisonOperator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
+import io.lockstep.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Limits the IN lists that an execution adds to a plan, because lists on several key columns multiply into ranges. */
-final class KeyListLimits {
+/** The IN lists that an execution adds to a plan. They are limited, because lists on several key columns multiply into ranges. */
+final class KeyLists {
 
     private static final int MAX_COMBINATIONS = 10_000;
 
-    private KeyListLimits() {}
+    private KeyLists() {}
+
+    static boolean isListable(SqlType type) {
+        return type.hasCanonicalValues() && !type.isArray();
+    }
+
+    /** Returns {@code key IN (values)}. */
+    static Expression createKeyList(Expression key, List<?> values) {
+        return new Expression.ArrayComparison(
+                ComparisonOperator.EQUAL,
+                key,
+                new Expression.Literal(values, key.type().arrayType()),
+                false);
+    }
 
     /** Returns how many values a further list may have. A list of unknown length leaves room for only one. */
     static long computeMaxLength(Plan input, List<Expression> addedConjuncts, TuningConfig tuning) {
