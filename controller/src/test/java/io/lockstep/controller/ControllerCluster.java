@@ -1,5 +1,7 @@
 package io.lockstep.controller;
 
+import io.lockstep.runtime.VersionRange;
+import io.lockstep.sql.catalog.FeatureVersion;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,6 +96,9 @@ final class ControllerCluster {
     IntToLongFunction readLoadByPartition = _ -> 0;
     long maxAppliedCut = Long.MAX_VALUE;
 
+    /** What the nodes that start from now on support. */
+    VersionRange featureVersions = FeatureVersion.SUPPORTED;
+
     private final ClusterBootstrap bootstrap;
     private final IntFunction<List<Role>> rolesByNodeId;
     private final Map<ReplicaId, Long> readCosts = new HashMap<>();
@@ -140,7 +145,7 @@ final class ControllerCluster {
                 address,
                 address,
                 1,
-                NODE_MEMORY_BYTES);
+                NODE_MEMORY_BYTES, featureVersions);
         ReplicationHost replication =
                 RaftHost.open(runtime, Service.REPLICATION.addressOn(nodeId), options, (_, _) -> 0);
         ControllerHost.start(runtime, List.of(replication), nodeBootstrap, descriptor, host -> {

@@ -53,14 +53,15 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException, ExecutionException {
         Manifest manifest = Manifest.read(directory);
-        Catalog catalog = CatalogRebinder.rebindCatalog(
-                Codec.of(Catalog.class).decode(manifest.catalog().readVerified(directory)),
-                ViewQueryValidator::validate);
+        Catalog saved = Codec.of(Catalog.class).decode(manifest.catalog().readVerified(directory));
         for (DataFile dataFile : manifest.dataFiles()) {
             dataFile.file().readVerified(directory);
         }
+        Catalog catalog;
         try (Database database = Database.connect(target.parseUrl(), 0)) {
-            List<String> relationNames = database.fetchCatalog().getRelations().stream()
+            Catalog existing = database.fetchCatalog();
+            catalog = CatalogRebinder.rebindCatalog(saved, existing.featureVersion(), ViewQueryValidator::validate);
+            List<String> relationNames = existing.getRelations().stream()
                     .map(CatalogObject::name)
                     .toList();
             checkArgument(
@@ -107,7 +108,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 List.copyOf(catalog.sequences()),
                 catalog.users(),
                 List.of(),
-                catalog.semanticsVersion()));
+                catalog.featureVersion()));
     }
 
     private static void restoreCatalog(Database database, Catalog catalog) throws SQLException {

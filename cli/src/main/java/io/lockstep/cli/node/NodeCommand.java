@@ -1,5 +1,6 @@
 package io.lockstep.cli.node;
 
+import io.lockstep.sql.catalog.FeatureVersion;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -217,7 +218,7 @@ public final class NodeCommand implements Callable<Integer> {
                 formatAddress(sqlPort),
                 formatAddress(httpPort),
                 /* shardLaneCount= */ 1,
-                memory.processBytes());
+                memory.processBytes(), FeatureVersion.SUPPORTED);
         NodeConfig node = new NodeConfig(
                 descriptor,
                 seeds.keySet().stream().sorted().toList(),

@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.sql.catalog.FeatureVersion;
+import io.lockstep.controller.leader.dataflow.FeatureUpgrades;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSpec;
@@ -25,6 +27,7 @@ final class CommandExecutor {
     private final DataflowPlacer placer;
     private final SessionResources sessions;
     private final TentativeChanges tentativeChanges;
+    private final FeatureUpgrades upgrades;
 
     CommandExecutor(
             Draft draft,
@@ -39,6 +42,7 @@ final class CommandExecutor {
         this.placer = placer;
         this.sessions = sessions;
         this.tentativeChanges = tentativeChanges;
+        this.upgrades = new FeatureUpgrades(draft, builds);
     }
 
     void execute(int nodeId, UUID requestId, ControllerCommand command) {
@@ -59,6 +63,9 @@ final class CommandExecutor {
                 case ControllerCommand.RevertChange(UUID changeId) ->
                     tentativeChanges.revertChange(requestId, changeId);
                 case ControllerCommand.Rebuild(int relationId) -> builds.startRelationRebuild(requestId, relationId);
+                case ControllerCommand.AlterSystem(String name, String value)
+                when name.equals(FeatureVersion.SETTING_NAME) ->
+                    upgrades.startUpgrade(requestId, SystemAlteration.parseValue(name, value));
                 default -> draft.recordOutcome(new Outcome(requestId, computeValue(nodeId, command), null, null));
             }
         } catch (SqlException e) {

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader;
 
+import io.lockstep.runtime.VersionRange;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
@@ -214,10 +215,8 @@ public final class ControllerLeader {
 
     private void admitNode(FeedMessage.Join join) {
         int nodeId = join.descriptor().nodeId();
-        long clusterId = committed.metadata().clusterId();
-        if (join.clusterId() != 0 && join.clusterId() != clusterId) {
-            String reason = "the data directory belongs to cluster %x, but the seeds belong to cluster %x"
-                    .formatted(join.clusterId(), clusterId);
+        String reason = findRefusalReason(join);
+        if (reason != null) {
             endpoint.send(
                     Service.CLUSTER_FEED.addressOn(nodeId), new FeedMessage.JoinRefused(join.incarnation(), reason));
         } else if (nodes.register(join)) {
@@ -228,5 +227,19 @@ public final class ControllerLeader {
                     join.descriptor().peerAddress(),
                     nodeId);
         }
+    }
+
+    private @Nullable String findRefusalReason(FeedMessage.Join join) {
+        long clusterId = committed.metadata().clusterId();
+        if (join.clusterId() != 0 && join.clusterId() != clusterId) {
+            return "the data directory belongs to cluster %x, but the seeds belong to cluster %x"
+                    .formatted(join.clusterId(), clusterId);
+        }
+        int featureVersion = draft.metadata().catalog().featureVersion();
+        VersionRange supported = join.descriptor().featureVersions();
+        return supported.contains(featureVersion)
+                ? null
+                : "the cluster has feature version %d, but this release supports version %s"
+                        .formatted(featureVersion, supported);
     }
 }

@@ -12,12 +12,17 @@ import java.util.Set;
 final class SystemAlteration {
     private SystemAlteration() {}
 
-    static void apply(MetadataEditor metadata, String name, String text) {
+    static int parseValue(String name, String text) {
         Integer value = Ints.tryParse(text.strip());
         if (value == null) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER_VALUE, "%s requires an integer, but is \"%s\"".formatted(name, text));
         }
+        return value;
+    }
+
+    static void apply(MetadataEditor metadata, String name, String text) {
+        int value = parseValue(name, text);
         switch (name) {
             case "drain_node" -> drainNode(metadata, getNode(metadata, value));
             case "resume_node" -> metadata.putNode(getNode(metadata, value).withDraining(false));

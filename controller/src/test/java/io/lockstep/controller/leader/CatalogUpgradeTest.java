@@ -45,7 +45,7 @@ class CatalogUpgradeTest {
     private final Simulation simulation = new Simulation(1);
     private final Cut cut = Cut.createEmpty(0, 0, 0, 1);
     private final Map<Long, Dataflow> dataflows = new TreeMap<>();
-    private Catalog catalog = Catalog.EMPTY.withSemanticsVersion(0);
+    private Catalog catalog = Catalog.EMPTY.withFeatureVersion(0);
 
     @BeforeEach
     void createTable() {

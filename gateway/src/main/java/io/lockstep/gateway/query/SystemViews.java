@@ -1,5 +1,7 @@
 package io.lockstep.gateway.query;
 
+import java.util.Map;
+import io.lockstep.sql.catalog.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -61,7 +63,8 @@ public final class SystemViews {
             "lockstep.nodes",
             defineLocal(
                     "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
-                            + "zone text, draining bool, sql_address text, http_address text, slow bool",
+                            + "zone text, draining bool, sql_address text, http_address text, slow bool, "
+ + "max_feature_version int4",
                     SystemViews::listNodes),
             "lockstep.catalog",
             new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog),
@@ -180,7 +183,7 @@ public final class SystemViews {
                     node.draining(),
                     descriptor.sqlAddress(),
                     descriptor.httpAddress(),
-                    node.slow());
+                    node.slow(), descriptor.featureVersions().max());
         });
     }
 
@@ -190,7 +193,10 @@ public final class SystemViews {
     }
 
     private static Stream<Object[]> listSettings(ClusterView cluster) {
-        return cluster.metadata().settings().toMap().entrySet().stream()
+        ClusterMetadata metadata = cluster.metadata();
+        Map<String, Integer> values = metadata.settings().toMap();
+        values.put(FeatureVersion.SETTING_NAME, metadata.catalog().featureVersion());
+        return values.entrySet().stream()
                 .map(entry -> createRow(entry.getKey(), entry.getValue()));
     }
 

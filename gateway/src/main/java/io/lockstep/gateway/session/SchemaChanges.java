@@ -255,9 +255,11 @@ public final class SchemaChanges {
     }
 
     private CatalogChange createBatch(List<CatalogChange> lockChanges) {
-        return new CatalogChange.Batch(
-                Stream.concat(steps.stream().skip(publishedCount).map(Step::change), lockChanges.stream())
-                        .toList());
+        List<CatalogChange> changes = new ArrayList<>();
+        changes.add(new CatalogChange.RequireFeatureVersion(getBaseCatalog().featureVersion()));
+        steps.stream().skip(publishedCount).map(Step::change).forEach(changes::add);
+        changes.addAll(lockChanges);
+        return new CatalogChange.Batch(changes);
     }
 
     /** Returns the base catalog if a step may name an object by the id that an earlier one is predicted to give it. */

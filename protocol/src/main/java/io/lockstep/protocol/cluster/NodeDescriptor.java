@@ -1,5 +1,8 @@
 package io.lockstep.protocol.cluster;
 
+import java.util.Objects;
+import io.lockstep.runtime.VersionRange;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
 
 /**
@@ -8,6 +11,7 @@ import java.util.List;
  * @param zone the failure zone; replicas of the same data are placed in different zones where possible
  * @param shardLaneCount see {@link ShardLane}
  * @param memoryBytes the memory limit of the process, or 0 if it is unknown
+ * @param featureVersions the {@link FeatureVersion}s under which the process can run
  */
 public record NodeDescriptor(
         int nodeId,
@@ -17,7 +21,13 @@ public record NodeDescriptor(
         String sqlAddress,
         String httpAddress,
         int shardLaneCount,
-        long memoryBytes) {
+        long memoryBytes,
+        VersionRange featureVersions) {
+    public NodeDescriptor {
+        // Release 0.3.0 stored no versions.
+        featureVersions = Objects.requireNonNullElse(featureVersions, new VersionRange(0, 0));
+    }
+
     public NodeDescriptor(
             int nodeId, List<Role> roles, String zone, String peerAddress, String sqlAddress, String httpAddress) {
         this(nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, 1);
@@ -31,10 +41,10 @@ public record NodeDescriptor(
             String sqlAddress,
             String httpAddress,
             int shardLaneCount) {
-        this(nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, shardLaneCount, 0);
+        this(nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, shardLaneCount, 0, FeatureVersion.SUPPORTED);
     }
 
     public NodeDescriptor withShardLaneCount(int count) {
-        return new NodeDescriptor(nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, count, memoryBytes);
+        return new NodeDescriptor(nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, count, memoryBytes, featureVersions);
     }
 }

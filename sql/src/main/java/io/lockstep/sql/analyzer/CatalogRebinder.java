@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.sql.catalog.FeatureVersion;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -20,40 +21,45 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Binds the definitions of a stored catalog under the current {@link SqlSemantics}. One that no longer binds becomes an
+ * Binds the definitions of a stored catalog under a later {@link FeatureVersion}. One that no longer binds becomes an
  * {@link InvalidDefinition}, so the result has every relation of the input.
  */
 public final class CatalogRebinder {
+    private final int storedVersion;
+
+    /** The stored definitions with the new version, which the binders consult. */
     private final Catalog stored;
+
     private final Consumer<Plan> viewValidator;
     private final TimeZoneSearch timeZones = new TimeZoneSearch();
     private final Map<Integer, View> reboundViews = new HashMap<>();
 
-    private CatalogRebinder(Catalog stored, Consumer<Plan> viewValidator) {
-        this.stored = stored;
+    private CatalogRebinder(Catalog stored, int version, Consumer<Plan> viewValidator) {
+        this.storedVersion = stored.featureVersion();
+        this.stored = stored.withFeatureVersion(version);
         this.viewValidator = viewValidator;
     }
 
     /** Parses every definition, so it must not run on an event loop. {@code viewValidator} refuses unmaintainable plans. */
-    public static Catalog rebindCatalog(Catalog stored, Consumer<Plan> viewValidator) {
-        if (stored.semanticsVersion() == SqlSemantics.VERSION) {
+    public static Catalog rebindCatalog(Catalog stored, int version, Consumer<Plan> viewValidator) {
+        if (stored.featureVersion() >= version) {
             return stored;
         }
-        return rebindSubset(stored, stored, viewValidator)
+        return rebindSubset(stored, stored, version, viewValidator)
                 .withTableLocks(stored.tableLocks().stream()
-                        .map(lock -> rebindUndo(stored, lock, viewValidator))
+                        .map(lock -> rebindUndo(stored, lock, version, viewValidator))
                         .toList());
     }
 
     /** Rebinds the definitions of {@code subset}, which may refer to other relations of {@code stored}. */
-    public static Catalog rebindSubset(Catalog stored, Catalog subset, Consumer<Plan> viewValidator) {
+    public static Catalog rebindSubset(Catalog stored, Catalog subset, int version, Consumer<Plan> viewValidator) {
         List<CatalogObject> definitions = ImmutableList.copyOf(Iterables.concat(subset.tables(), subset.views()));
-        CatalogRebinder rebinder = new CatalogRebinder(stored.withDefinitions(definitions), viewValidator);
+        CatalogRebinder rebinder = new CatalogRebinder(stored.withDefinitions(definitions), version, viewValidator);
         return subset.withDefinitions(definitions.stream()
                         .map(rebinder::rebindRelation)
                         .filter(rebound -> !rebound.equals(subset.findRelation(rebound.id())))
                         .toList())
-                .withSemanticsVersion(SqlSemantics.VERSION);
+                .withFeatureVersion(version);
     }
 
     static String describeFailure(String definition, RuntimeException cause) {
@@ -61,7 +67,7 @@ public final class CatalogRebinder {
                 + (cause instanceof SqlException refusal ? refusal.error().message() : cause.toString());
     }
 
-    private static TableLock rebindUndo(Catalog stored, TableLock lock, Consumer<Plan> viewValidator) {
+    private static TableLock rebindUndo(Catalog stored, TableLock lock, int version, Consumer<Plan> viewValidator) {
         UndoRecord undo = lock.undo();
         return undo == null
                 ? lock
@@ -70,14 +76,14 @@ public final class CatalogRebinder {
                         lock.nodeId(),
                         lock.incarnation(),
                         lock.tableIds(),
-                        new UndoRecord(undo.changedIds(), rebindSubset(stored, undo.originals(), viewValidator)),
+                        new UndoRecord(undo.changedIds(), rebindSubset(stored, undo.originals(), version, viewValidator)),
                         lock.pinnedIds(),
                         lock.reservedNames());
     }
 
     private CatalogObject rebindRelation(CatalogObject relation) {
         return relation instanceof Table table
-                ? new TableRebinder(stored, timeZones).rebindTable(table)
+                ? new TableRebinder(stored, storedVersion, timeZones).rebindTable(table)
                 : rebindView(relation.id());
     }
 

@@ -27,12 +27,14 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the checks and defaults of a stored table under the current {@link SqlSemantics}. */
+/** Binds the checks and defaults of a stored table under the feature version of a catalog. */
 final class TableRebinder {
     private final Catalog catalog;
+    private final int storedVersion;
     private final TimeZoneSearch timeZones;
 
-    TableRebinder(Catalog catalog, TimeZoneSearch timeZones) {
+    TableRebinder(Catalog catalog, int storedVersion, TimeZoneSearch timeZones) {
+        this.storedVersion = storedVersion;
         this.catalog = catalog;
         this.timeZones = timeZones;
     }
@@ -111,7 +113,7 @@ final class TableRebinder {
     /** Throws if a changed function now refuses a constant argument, such as a pattern, whatever text it is applied to. */
     private void checkConstantArguments(Expression node) {
         List<Expression> arguments = Expressions.getChildren(node);
-        if (!SqlSemantics.hasChangedSince(node, catalog.semanticsVersion())
+        if (!SqlSemantics.hasChangedSince(node, storedVersion)
                 || !arguments.stream()
                         .allMatch(argument -> argument instanceof Expression.Literal
                                 || argument.type().isString())) {

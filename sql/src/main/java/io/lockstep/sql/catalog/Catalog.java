@@ -29,7 +29,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     public static final int FIRST_ID = 16384;
 
     public static final Catalog EMPTY = new Catalog(new Contents(
-            0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), SqlSemantics.VERSION));
+            0, FIRST_ID, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), FeatureVersion.LATEST));
 
     /** The stored form of a catalog. */
     public record Contents(
@@ -41,7 +41,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             List<Sequence> sequences,
             List<User> users,
             List<TableLock> tableLocks,
-            int semanticsVersion) {
+            int featureVersion) {
         public List<CatalogObject> listDefinitions() {
             return ImmutableList.copyOf(Iterables.concat(tables, views, indexes, sequences));
         }
@@ -59,7 +59,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     private final Lineage lineage;
     private final List<User> users;
     private final List<TableLock> tableLocks;
-    private final int semanticsVersion;
+    private final int featureVersion;
 
     public Catalog(Contents contents) {
         this(
@@ -69,7 +69,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 new Lineage(new Object(), null, Set.of()),
                 contents.users(),
                 contents.tableLocks(),
-                contents.semanticsVersion());
+                contents.featureVersion());
     }
 
     private Catalog(
@@ -79,14 +79,14 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
             Lineage lineage,
             List<User> users,
             List<TableLock> tableLocks,
-            int semanticsVersion) {
+            int featureVersion) {
         this.version = version;
         this.nextId = nextId;
         this.relations = relations;
         this.lineage = lineage;
         this.users = users;
         this.tableLocks = tableLocks;
-        this.semanticsVersion = semanticsVersion;
+        this.featureVersion = featureVersion;
     }
 
     public static Catalog fromEncodedForm(Contents contents) {
@@ -104,7 +104,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 List.copyOf(sequences()),
                 users,
                 tableLocks,
-                semanticsVersion);
+                featureVersion);
     }
 
     public long version() {
@@ -141,9 +141,9 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
         return tableLocks;
     }
 
-    /** Returns the {@link SqlSemantics#VERSION} under which the definitions were bound. */
-    public int semanticsVersion() {
-        return semanticsVersion;
+    /** Returns the cluster's {@link FeatureVersion}, under which the definitions were bound. */
+    public int featureVersion() {
+        return featureVersion;
     }
 
     /** Returns the next version, or throws {@link SqlException} if {@code change} is invalid in this one. */
@@ -156,16 +156,16 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(newVersion, nextId, relations, lineage, users, tableLocks, semanticsVersion);
+        return new Catalog(newVersion, nextId, relations, lineage, users, tableLocks, featureVersion);
     }
 
     /** Returns this version with the ids from {@code nextId} to {@code nextId + count - 1} marked as used. */
     public Catalog reserveIds(int count) {
-        return new Catalog(version, nextId + count, relations, lineage, users, tableLocks, semanticsVersion);
+        return new Catalog(version, nextId + count, relations, lineage, users, tableLocks, featureVersion);
     }
 
-    public Catalog withSemanticsVersion(int newSemanticsVersion) {
-        return new Catalog(version, nextId, relations, lineage, users, tableLocks, newSemanticsVersion);
+    public Catalog withFeatureVersion(int newFeatureVersion) {
+        return new Catalog(version, nextId, relations, lineage, users, tableLocks, newFeatureVersion);
     }
 
     /** Replaces definitions without validating them. If the name of one is taken, it hides the other relation. */
@@ -174,17 +174,17 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
     }
 
     public Catalog withTableLocks(List<TableLock> newLocks) {
-        return new Catalog(version, nextId, relations, lineage, users, newLocks, semanticsVersion);
+        return new Catalog(version, nextId, relations, lineage, users, newLocks, featureVersion);
     }
 
     public Catalog withUsers(List<User> newUsers) {
-        return new Catalog(version, nextId, relations, lineage, newUsers, tableLocks, semanticsVersion);
+        return new Catalog(version, nextId, relations, lineage, newUsers, tableLocks, featureVersion);
     }
 
     /** Returns this version with only the definitions {@code ids}, whose references may then be unresolved. */
     public Catalog retainRelations(Collection<Integer> ids) {
         return EMPTY.update(version, nextId, listDefinitions(ids), List.of(), users, tableLocks)
-                .withSemanticsVersion(semanticsVersion);
+                .withFeatureVersion(featureVersion);
     }
 
     /** Returns the version in which {@code changed} are created or replaced, and {@code removedIds} dropped. */
@@ -208,7 +208,7 @@ public final class Catalog implements EncodedAs<Catalog.Contents> {
                 changedIds.isEmpty() ? lineage : new Lineage(new Object(), lineage.token(), changedIds),
                 newUsers.equals(users) ? users : newUsers,
                 newTableLocks,
-                semanticsVersion);
+                featureVersion);
     }
 
     /**

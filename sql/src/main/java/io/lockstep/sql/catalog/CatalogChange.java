@@ -73,6 +73,12 @@ public sealed interface CatalogChange {
     /** Adds the missing users of a backup, and its relations under their saved ids. A table that exists keeps its rows. */
     record Restore(Catalog saved) implements CatalogChange {}
 
+    /** Raises the {@link FeatureVersion}, and replaces the definitions that bind differently under it. */
+    record Upgrade(int featureVersion, List<Table> tables, List<View> views) implements CatalogChange {}
+
+    /** Fails with 40001 unless the catalog still has the version under which the other changes of a batch were bound. */
+    record RequireFeatureVersion(int featureVersion) implements CatalogChange {}
+
     /** Several changes in one version. Dependencies are validated after the last. */
     record Batch(List<CatalogChange> changes) implements CatalogChange {}
 }

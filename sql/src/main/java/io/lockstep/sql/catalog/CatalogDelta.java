@@ -31,6 +31,6 @@ public record CatalogDelta(Catalog.Contents changed, List<Integer> removedIds, b
                         removedIds,
                         keepsUsers ? base.users() : changed.users(),
                         changed.tableLocks())
-                .withSemanticsVersion(changed.semanticsVersion());
+                .withFeatureVersion(changed.featureVersion());
     }
 }

@@ -24,16 +24,18 @@ final class CatalogEditor {
     private final List<User> users;
     private final List<TableLock> tableLocks;
     private int nextId;
+    private int featureVersion;
 
     CatalogEditor(Catalog base) {
         this.base = base;
         nextId = base.nextId();
+        featureVersion = base.featureVersion();
         users = new ArrayList<>(base.users());
         tableLocks = new ArrayList<>(base.tableLocks());
     }
 
     Catalog build(long version) {
-        return base.update(version, nextId, changed.values(), removedIds, List.copyOf(users), List.copyOf(tableLocks));
+        return base.update(version, nextId, changed.values(), removedIds, List.copyOf(users), List.copyOf(tableLocks)).withFeatureVersion(featureVersion);
     }
 
     void apply(CatalogChange change) {
@@ -79,6 +81,16 @@ final class CatalogEditor {
             case CatalogChange.RevertProvisional(UUID ownerId) -> revertProvisional(ownerId);
             case CatalogChange.Undo(List<CatalogChange> changes) -> changes.forEach(this::apply);
             case CatalogChange.Restore(Catalog saved) -> restore(saved);
+            case CatalogChange.Upgrade upgrade -> {
+                featureVersion = upgrade.featureVersion();
+                upgrade.tables().forEach(table -> alterTable(table, List.of()));
+                upgrade.views().forEach(this::put);
+            }
+            case CatalogChange.RequireFeatureVersion(int boundVersion) -> {
+                if (boundVersion != featureVersion) {
+                    throw new SqlException(SqlState.SERIALIZATION_FAILURE, "feature_version was raised concurrently");
+                }
+            }
             case CatalogChange.Batch(List<CatalogChange> changes) -> changes.forEach(this::apply);
         }
     }
@@ -113,12 +125,12 @@ final class CatalogEditor {
     }
 
     private void restore(Catalog saved) {
-        if (saved.semanticsVersion() != base.semanticsVersion()) {
+        if (saved.featureVersion() != base.featureVersion()) {
             throw new SqlException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "the restored catalog has version %d of the SQL semantics, but the cluster has version %d"
-                                    .formatted(saved.semanticsVersion(), base.semanticsVersion()))
-                    .withHint("Run lockstep restore of the same release as the cluster.");
+                            "the restored catalog has feature version %d, but the cluster has version %d"
+                                    .formatted(saved.featureVersion(), base.featureVersion()))
+                    .withHint("Upgrade the cluster at least to the release that took the backup, and use its lockstep restore.");
         }
         nextId = Math.max(nextId, saved.nextId());
         List<User> allUsers =

@@ -7,14 +7,13 @@ import io.lockstep.sql.expression.Expression;
 import java.util.Set;
 
 /**
- * Versions the meaning of SQL text. A catalog records the version under which its views, checks and defaults were bound,
- * and an upgrade binds them again. See journal/stored-definitions.md.
+ * The functions whose implementation under an earlier {@link FeatureVersion} this release no longer has. Whatever they
+ * computed must be computed again. See journal/stored-definitions.md.
  */
 public final class SqlSemantics {
     /**
-     * Element i has the names or signatures of the functions whose results changed between the versions i and i + 1.
-     * A release appends an element, which may be empty, if it changes the result of an immutable function or the binding
-     * of any expression.
+     * Element i has the names or signatures of the functions whose results changed between the versions i and i + 1. Up
+     * to {@link FeatureVersion#OLDEST} only: later changes give the new implementation a signature of its own.
      */
     private static final ImmutableList<ImmutableSet<String>> CHANGED_FUNCTIONS =
             ImmutableList.of(Identifiers.splitWords("""
@@ -22,9 +21,6 @@ public final class SqlSemantics {
             regexp_match regexp_replace regexp_split_to_array quote_ident format encode array_to_string to_char timezone
             ->(jsonb,int4) ->>(jsonb,int4)
             """));
-
-    /** Version 0 is that of the releases up to 0.3.0. */
-    public static final int VERSION = CHANGED_FUNCTIONS.size();
 
     private SqlSemantics() {}
 

@@ -1,5 +1,6 @@
 package io.lockstep.sql.analyzer;
 
+import io.lockstep.sql.catalog.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,6 +145,6 @@ class CatalogRebinderTest {
     }
 
     private static Catalog rebind(Catalog catalog) {
-        return CatalogRebinder.rebindCatalog(catalog.withSemanticsVersion(SqlSemantics.VERSION - 1), _ -> {});
+        return CatalogRebinder.rebindCatalog(catalog.withFeatureVersion(0), FeatureVersion.OLDEST, _ -> {});
     }
 }

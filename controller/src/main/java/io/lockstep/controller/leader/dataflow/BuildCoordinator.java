@@ -76,6 +76,9 @@ public final class BuildCoordinator {
         if (!(change instanceof CatalogChange.RevertProvisional)) {
             limits.checkChange(next);
         }
+        if (!next.listChangedIds(catalog).isEmpty()) {
+            abortUpgrade();
+        }
         metadata.setCatalog(catalog.reserveIds(next.nextId() - catalog.nextId()));
         advanceBuild(build);
     }
@@ -231,7 +234,19 @@ public final class BuildCoordinator {
                 throw new SqlException(TableLock.CONFLICT);
             }
         }
+        if (build.change() instanceof CatalogChange.Upgrade upgrade) {
+            // A node may have returned to the previous release meanwhile.
+            FeatureUpgrades.checkNodeSupport(metadata.current(), upgrade.featureVersion());
+        }
         return changed;
+    }
+
+    private void abortUpgrade() {
+        for (Build build : draft.ledger().list(Build.class)) {
+            if (build.change() instanceof CatalogChange.Upgrade) {
+                abort(build.key(), FeatureUpgrades.INTERRUPTED);
+            }
+        }
     }
 
     /** A change that its gateway has stopped waiting for must not take effect after the rollback. */

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.Ledger;
 import io.lockstep.controller.state.LedgerRecord;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings the definitions that an earlier release stored to the semantics of this one. It is part of the first log entry of
+ * Brings the definitions of a stopped cluster to {@link FeatureVersion#OLDEST}. It is part of the first log entry of
  * the first leader, and a node starts its roles only with later metadata. So no node runs an outdated dataflow: those are
  * dropped, and {@link MissingDataflows} builds their indexes again.
  */
@@ -39,27 +40,27 @@ public final class CatalogUpgrade {
     /** Plans the upgrade, which takes too long for an event loop. */
     public CatalogUpgrade(ClusterMetadata metadata, Ledger ledger) {
         Catalog stored = completeBuilds(metadata.catalog(), ledger.list(Build.class));
-        catalog = CatalogRebinder.rebindCatalog(stored, ViewQueryValidator::validate)
+        catalog = CatalogRebinder.rebindCatalog(stored, FeatureVersion.OLDEST, ViewQueryValidator::validate)
                 .withVersion(stored.version() + 1);
         outdatedDataflows = metadata.dataflows().values().stream()
-                .filter(dataflow -> !isCurrent(dataflow, stored.semanticsVersion()))
+                .filter(dataflow -> !isCurrent(dataflow, stored.featureVersion()))
                 .toList();
         tentativeChanges = ledger.list(TentativeChange.class).stream()
                 .map(change -> new TentativeChange(
                         change.key(),
                         change.owner(),
-                        CatalogRebinder.rebindSubset(stored, change.before(), ViewQueryValidator::validate),
-                        CatalogRebinder.rebindSubset(stored, change.after(), ViewQueryValidator::validate)))
+                        CatalogRebinder.rebindSubset(stored, change.before(), FeatureVersion.OLDEST, ViewQueryValidator::validate),
+                        CatalogRebinder.rebindSubset(stored, change.after(), FeatureVersion.OLDEST, ViewQueryValidator::validate)))
                 .toList();
     }
 
     public static boolean isNeeded(ClusterMetadata metadata) {
-        return metadata.catalog().semanticsVersion() != SqlSemantics.VERSION
+        return metadata.catalog().featureVersion() < FeatureVersion.OLDEST
                 || !metadata.dataflows().values().stream().allMatch(CatalogUpgrade::hasSupportedState);
     }
 
     public void applyTo(Draft draft) {
-        LOG.info("Upgrading the catalog to version {} of the SQL semantics", SqlSemantics.VERSION);
+        LOG.info("Upgrading the catalog to feature version {}", catalog.featureVersion());
         InvalidDefinition.listAll(catalog).forEach(definition -> LOG.error("{}", definition.message()));
         draft.metadata().setCatalog(catalog);
         for (Dataflow dataflow : outdatedDataflows) {

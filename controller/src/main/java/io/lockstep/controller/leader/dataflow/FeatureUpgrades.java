@@ -1,0 +1,124 @@
+package io.lockstep.controller.leader.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.controller.leader.Draft;
+import io.lockstep.controller.state.LedgerRecord.Build;
+import io.lockstep.controller.state.LedgerRecord.Outcome;
+import io.lockstep.controller.state.LedgerRecord.TentativeChange;
+import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.runtime.VersionRange;
+import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
+import io.lockstep.sql.SqlState;
+import io.lockstep.sql.analyzer.CatalogRebinder;
+import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.InvalidDefinition;
+import io.lockstep.protocol.layout.ViewQueryValidator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Raises the feature version of a running cluster. It binds the stored definitions under the new version, and publishes
+ * them as one build: the views that change are rebuilt online, and take effect with the version at one cut.
+ *
+ * <p>Any other schema change holds definitions of the old version. So an upgrade does not start during one, and fails if
+ * one starts before it ends.
+ */
+public final class FeatureUpgrades {
+    static final SqlError INTERRUPTED = new SqlError(
+                    SqlState.SERIALIZATION_FAILURE, "feature_version cannot be raised during a schema change")
+            .withHint("Run the statement again.");
+
+    private final Set<UUID> rebindingRequestIds = new HashSet<>();
+    private final Draft draft;
+    private final BuildCoordinator builds;
+
+    public FeatureUpgrades(Draft draft, BuildCoordinator builds) {
+        this.draft = draft;
+        this.builds = builds;
+    }
+
+    /** Starts the upgrade, and leaves its outcome under {@code requestId}. A repeated request has no effect. */
+    public void startUpgrade(UUID requestId, int version) {
+        Catalog base = draft.metadata().catalog();
+        if (version < base.featureVersion()) {
+            throw new SqlException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "feature_version cannot be lowered from %d to %d".formatted(base.featureVersion(), version))
+                    .withHint("Restore a backup from before the upgrade into a new cluster.");
+        }
+        if (version == base.featureVersion()) {
+            draft.recordOutcome(new Outcome(requestId, 0, null, null));
+            return;
+        }
+        checkNodeSupport(draft.metadata().current(), version);
+        if (rebindingRequestIds.add(requestId)) {
+            draft.loop()
+                    .runBlocking(
+                            () -> rebindDefinitions(base, version),
+                            upgrade -> finishRebinding(requestId, () -> startBuild(requestId, base, upgrade)),
+                            failure -> finishRebinding(requestId, () -> {
+                                throw new SqlException(SqlException.convertFailure(failure, "cannot bind the catalog"));
+                            }));
+        }
+    }
+
+    /** Nodes that are down count too: one of them may be a controller replica, which could not read its log. */
+    static void checkNodeSupport(ClusterMetadata metadata, int version) {
+        for (ClusterNode node : metadata.nodes().values()) {
+            VersionRange supported = node.descriptor().featureVersions();
+            if (!supported.contains(version)) {
+                throw new SqlException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "feature_version cannot be %d: node %d supports version %s"
+                                        .formatted(version, node.nodeId(), supported))
+                        .withHint("Start every node with a release that supports it, or remove the node.");
+            }
+        }
+    }
+
+    private static CatalogChange.Upgrade rebindDefinitions(Catalog base, int version) {
+        Catalog rebound = CatalogRebinder.rebindCatalog(base, version, ViewQueryValidator::validate);
+        List<InvalidDefinition> invalid = InvalidDefinition.listAll(rebound);
+        if (!invalid.isEmpty()) {
+            throw new SqlException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "feature_version cannot be %d: %d of the stored definitions would be invalid"
+                                    .formatted(version, invalid.size()))
+                    .withDetail(invalid.getFirst().message());
+        }
+        Catalog changed = rebound.retainRelations(rebound.listChangedIds(base));
+        return new CatalogChange.Upgrade(version, List.copyOf(changed.tables()), List.copyOf(changed.views()));
+    }
+
+    /** Runs {@code step} unless this leadership has ended, or the request has been cancelled. */
+    private void finishRebinding(UUID requestId, Runnable step) {
+        draft.schedule(0, () -> {
+            rebindingRequestIds.remove(requestId);
+            try {
+                if (draft.ledger().find(Outcome.class, requestId) == null) {
+                    step.run();
+                }
+            } catch (SqlException e) {
+                draft.recordOutcome(new Outcome(requestId, 0, e.error(), null));
+            }
+        });
+    }
+
+    private void startBuild(UUID requestId, Catalog base, CatalogChange.Upgrade upgrade) {
+        Catalog current = draft.metadata().catalog();
+        if (current.featureVersion() != base.featureVersion()
+                || !current.listChangedIds(base).isEmpty()
+                || !current.tableLocks().isEmpty()
+                || !draft.ledger().list(TentativeChange.class).isEmpty()
+                || draft.ledger().list(Build.class).stream().anyMatch(build -> build.change() != null)) {
+            throw new SqlException(INTERRUPTED);
+        }
+        builds.startChange(requestId, upgrade);
+    }
+}

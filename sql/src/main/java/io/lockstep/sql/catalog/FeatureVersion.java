@@ -1,0 +1,23 @@
+package io.lockstep.sql.catalog;
+
+import io.lockstep.runtime.VersionRange;
+
+/**
+ * The versions of what a cluster may send, store and compute. A node uses nothing that is newer than
+ * {@link Catalog#featureVersion}, which an operator raises once every node supports it. So two releases can run in one
+ * cluster, and until then an upgrade can be taken back. docs/formats.md says what needs a new version.
+ *
+ * <p>Version 0 is that of the releases up to 0.3.0.
+ */
+public final class FeatureVersion {
+    /** The first start raises a cluster with a lower version to this one, before any node runs its roles. */
+    public static final int OLDEST = 1;
+
+    public static final int LATEST = 1;
+
+    public static final VersionRange SUPPORTED = new VersionRange(OLDEST, LATEST);
+
+    public static final String SETTING_NAME = "feature_version";
+
+    private FeatureVersion() {}
+}
