@@ -1,5 +1,6 @@
 package io.lockstep.sql.expression;
 
+import io.lockstep.runtime.codec.EncodedAs;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.Values;
@@ -8,8 +9,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A bound, typed scalar expression over one input row. Every conversion that changes a value is an explicit node. */
-public sealed interface Expression {
+public sealed interface Expression extends EncodedAs<StoredExpression> {
     SqlType type();
+
+    @Override
+    default StoredExpression toEncodedForm() {
+        return StoredExpression.fromExpression(this);
+    }
+
+    static Expression fromEncodedForm(StoredExpression stored) {
+        return stored.toExpression();
+    }
 
     /** The input row's value at {@code index}. */
     record Column(int index, SqlType type) implements Expression {}

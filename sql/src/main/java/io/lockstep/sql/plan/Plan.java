@@ -1,5 +1,6 @@
 package io.lockstep.sql.plan;
 
+import io.lockstep.runtime.codec.EncodedAs;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.catalog.Table;
@@ -9,9 +10,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A logical relational tree over multisets of rows. Expressions refer to the columns of a node's input by ordinal. */
-public sealed interface Plan {
+public sealed interface Plan extends EncodedAs<StoredPlan> {
     /** Returns the types of the output columns. */
     List<SqlType> types();
+
+    @Override
+    default StoredPlan toEncodedForm() {
+        return StoredPlan.fromPlan(this);
+    }
+
+    static Plan fromEncodedForm(StoredPlan stored) {
+        return stored.toPlan();
+    }
 
     /** A leaf that reads a stored relation. Output column {@code i} is the relation's column {@code columns[i]}. */
     sealed interface Scan extends Plan {
