@@ -119,7 +119,7 @@ public final class Draft {
     }
 
     /** Runs {@code task} after {@code delayNanos}, unless leadership is lost first. */
-    void schedule(long delayNanos, Runnable task) {
+    public void schedule(long delayNanos, Runnable task) {
         loop.schedule(delayNanos, () -> {
             if (!closed) {
                 task.run();
