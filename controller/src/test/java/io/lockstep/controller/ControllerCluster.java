@@ -1,7 +1,5 @@
 package io.lockstep.controller;
 
-import io.lockstep.runtime.VersionRange;
-import io.lockstep.sql.catalog.FeatureVersion;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,10 +24,12 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.VersionRange;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
 import io.lockstep.sql.catalog.View;
@@ -145,7 +145,8 @@ final class ControllerCluster {
                 address,
                 address,
                 1,
-                NODE_MEMORY_BYTES, featureVersions);
+                NODE_MEMORY_BYTES,
+                featureVersions);
         ReplicationHost replication =
                 RaftHost.open(runtime, Service.REPLICATION.addressOn(nodeId), options, (_, _) -> 0);
         ControllerHost.start(runtime, List.of(replication), nodeBootstrap, descriptor, host -> {

@@ -47,8 +47,12 @@ class FeatureUpgradeTest {
         cluster.isScanning = _ -> false;
         cluster.runUntil(() -> getCatalog().featureVersion() == NEXT_VERSION);
 
-        assertThat(listActiveDataflowIds()).hasSize(2).contains(originalIds.getFirst()).doesNotContain(originalIds.getLast());
-        assertThat(((View) getCatalog().findRelation("changed")).plan()).isEqualTo(bindView(NEW_MEANING).plan());
+        assertThat(listActiveDataflowIds())
+                .hasSize(2)
+                .contains(originalIds.getFirst())
+                .doesNotContain(originalIds.getLast());
+        assertThat(((View) getCatalog().findRelation("changed")).plan())
+                .isEqualTo(bindView(NEW_MEANING).plan());
         cluster.awaitValue(upgrade);
     }
 
@@ -79,7 +83,9 @@ class FeatureUpgradeTest {
 
         cluster.awaitValue(cluster.startAlterSystem("feature_version", NEXT_VERSION));
         assertThat(awaitUpgradeError(FeatureVersion.LATEST).message()).contains("cannot be lowered");
-        assertThat(cluster.awaitError(cluster.startChange(new CatalogChange.RequireFeatureVersion(FeatureVersion.LATEST))).sqlState())
+        assertThat(cluster.awaitError(
+                                cluster.startChange(new CatalogChange.RequireFeatureVersion(FeatureVersion.LATEST)))
+                        .sqlState())
                 .isEqualTo(SqlState.SERIALIZATION_FAILURE);
         assertThatThrownBy(() -> restartNode(2, FeatureVersion.SUPPORTED))
                 .hasStackTraceContaining("the cluster has feature version " + NEXT_VERSION);
@@ -150,7 +156,9 @@ class FeatureUpgradeTest {
     }
 
     private List<Long> listActiveDataflowIds() {
-        return cluster.listDataflows(Dataflow.State.ACTIVE).stream().map(Dataflow::id).toList();
+        return cluster.listDataflows(Dataflow.State.ACTIVE).stream()
+                .map(Dataflow::id)
+                .toList();
     }
 
     private Catalog getCatalog() {

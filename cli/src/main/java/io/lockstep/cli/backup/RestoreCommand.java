@@ -61,9 +61,8 @@ public final class RestoreCommand implements Callable<Integer> {
         try (Database database = Database.connect(target.parseUrl(), 0)) {
             Catalog existing = database.fetchCatalog();
             catalog = CatalogRebinder.rebindCatalog(saved, existing.featureVersion(), ViewQueryValidator::validate);
-            List<String> relationNames = existing.getRelations().stream()
-                    .map(CatalogObject::name)
-                    .toList();
+            List<String> relationNames =
+                    existing.getRelations().stream().map(CatalogObject::name).toList();
             checkArgument(
                     relationNames.isEmpty(), "restore needs an empty cluster, but this one has %s", relationNames);
             restoreCatalog(database, removeDependents(catalog));

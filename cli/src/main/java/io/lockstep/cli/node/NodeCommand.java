@@ -1,6 +1,5 @@
 package io.lockstep.cli.node;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import io.lockstep.server.NodeConfig;
 import io.lockstep.server.NodeProcess;
 import io.lockstep.server.ProcessConfig;
 import io.lockstep.server.ProcessConfig.ListenAddresses;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.netty.handler.ssl.SslContext;
 import java.io.File;
 import java.io.IOException;
@@ -218,7 +218,8 @@ public final class NodeCommand implements Callable<Integer> {
                 formatAddress(sqlPort),
                 formatAddress(httpPort),
                 /* shardLaneCount= */ 1,
-                memory.processBytes(), FeatureVersion.SUPPORTED);
+                memory.processBytes(),
+                FeatureVersion.SUPPORTED);
         NodeConfig node = new NodeConfig(
                 descriptor,
                 seeds.keySet().stream().sorted().toList(),

@@ -1,10 +1,9 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.sql.catalog.FeatureVersion;
-import io.lockstep.controller.leader.dataflow.FeatureUpgrades;
 import io.lockstep.controller.leader.dataflow.BuildCoordinator;
 import io.lockstep.controller.leader.dataflow.DataflowPlacer;
 import io.lockstep.controller.leader.dataflow.DataflowSpec;
+import io.lockstep.controller.leader.dataflow.FeatureUpgrades;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.controller.state.LedgerRecord;
 import io.lockstep.controller.state.LedgerRecord.AdvisoryLock;
@@ -14,6 +13,7 @@ import io.lockstep.protocol.cluster.ControllerCommand;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

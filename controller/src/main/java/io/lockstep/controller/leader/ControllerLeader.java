@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader;
 
-import io.lockstep.runtime.VersionRange;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage;
@@ -25,6 +24,7 @@ import io.lockstep.replication.ReplicationHost;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.VersionRange;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import java.util.List;
 import java.util.Map;

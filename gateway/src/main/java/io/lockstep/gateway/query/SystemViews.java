@@ -1,7 +1,5 @@
 package io.lockstep.gateway.query;
 
-import java.util.Map;
-import io.lockstep.sql.catalog.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -28,6 +26,7 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.Sequence;
 import io.lockstep.sql.plan.ResultColumn;
@@ -41,6 +40,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -64,7 +64,7 @@ public final class SystemViews {
             defineLocal(
                     "node_id int4, sql_host text, sql_port int4, state text, roles text, hosted_roles text, "
                             + "zone text, draining bool, sql_address text, http_address text, slow bool, "
- + "max_feature_version int4",
+                            + "max_feature_version int4",
                     SystemViews::listNodes),
             "lockstep.catalog",
             new Definition(parseColumns("cluster_id int8, definition bytea"), SystemViews::exportCatalog),
@@ -183,7 +183,8 @@ public final class SystemViews {
                     node.draining(),
                     descriptor.sqlAddress(),
                     descriptor.httpAddress(),
-                    node.slow(), descriptor.featureVersions().max());
+                    node.slow(),
+                    descriptor.featureVersions().max());
         });
     }
 
@@ -196,8 +197,7 @@ public final class SystemViews {
         ClusterMetadata metadata = cluster.metadata();
         Map<String, Integer> values = metadata.settings().toMap();
         values.put(FeatureVersion.SETTING_NAME, metadata.catalog().featureVersion());
-        return values.entrySet().stream()
-                .map(entry -> createRow(entry.getKey(), entry.getValue()));
+        return values.entrySet().stream().map(entry -> createRow(entry.getKey(), entry.getValue()));
     }
 
     private static Stream<Object[]> listPositions(ClusterMetadata metadata, ClusterStatus status) {

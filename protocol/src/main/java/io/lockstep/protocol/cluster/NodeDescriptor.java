@@ -1,9 +1,9 @@
 package io.lockstep.protocol.cluster;
 
-import java.util.Objects;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.sql.catalog.FeatureVersion;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a node announces about itself. Addresses are {@code host:port}.
@@ -45,6 +45,7 @@ public record NodeDescriptor(
     }
 
     public NodeDescriptor withShardLaneCount(int count) {
-        return new NodeDescriptor(nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, count, memoryBytes, featureVersions);
+        return new NodeDescriptor(
+                nodeId, roles, zone, peerAddress, sqlAddress, httpAddress, count, memoryBytes, featureVersions);
     }
 }

@@ -1,15 +1,14 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogObject;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.Index;
 import io.lockstep.sql.catalog.InvalidDefinition;
-import io.lockstep.sql.catalog.SqlSemantics;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.sql.catalog.UndoRecord;
@@ -76,7 +75,8 @@ public final class CatalogRebinder {
                         lock.nodeId(),
                         lock.incarnation(),
                         lock.tableIds(),
-                        new UndoRecord(undo.changedIds(), rebindSubset(stored, undo.originals(), version, viewValidator)),
+                        new UndoRecord(
+                                undo.changedIds(), rebindSubset(stored, undo.originals(), version, viewValidator)),
                         lock.pinnedIds(),
                         lock.reservedNames());
     }

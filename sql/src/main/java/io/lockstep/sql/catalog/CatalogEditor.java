@@ -35,7 +35,8 @@ final class CatalogEditor {
     }
 
     Catalog build(long version) {
-        return base.update(version, nextId, changed.values(), removedIds, List.copyOf(users), List.copyOf(tableLocks)).withFeatureVersion(featureVersion);
+        return base.update(version, nextId, changed.values(), removedIds, List.copyOf(users), List.copyOf(tableLocks))
+                .withFeatureVersion(featureVersion);
     }
 
     void apply(CatalogChange change) {
@@ -130,7 +131,8 @@ final class CatalogEditor {
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "the restored catalog has feature version %d, but the cluster has version %d"
                                     .formatted(saved.featureVersion(), base.featureVersion()))
-                    .withHint("Upgrade the cluster at least to the release that took the backup, and use its lockstep restore.");
+                    .withHint(
+                            "Upgrade the cluster at least to the release that took the backup, and use its lockstep restore.");
         }
         nextId = Math.max(nextId, saved.nextId());
         List<User> allUsers =

@@ -1,8 +1,8 @@
 package io.lockstep.sql.plan;
 
-import io.lockstep.runtime.codec.EncodedAs;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import io.lockstep.runtime.codec.EncodedAs;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.type.SqlType;

@@ -25,7 +25,14 @@ public sealed interface StoredPlan {
 
     record Project(Plan input, List<Expression> expressions) implements StoredPlan {}
 
-    record Join(Plan.JoinKind kind, Plan left, Plan right, List<Expression> leftKeys, List<Expression> rightKeys, Expression residual) implements StoredPlan {}
+    record Join(
+            Plan.JoinKind kind,
+            Plan left,
+            Plan right,
+            List<Expression> leftKeys,
+            List<Expression> rightKeys,
+            Expression residual)
+            implements StoredPlan {}
 
     record Aggregate(Plan input, List<Expression> groupKeys, List<AggregateCall> aggregates) implements StoredPlan {}
 
@@ -35,45 +42,52 @@ public sealed interface StoredPlan {
 
     record Sort(Plan input, List<SortKey> keys) implements StoredPlan {}
 
-    record Limit(Plan input, @Nullable Expression count, @Nullable Expression offset) implements StoredPlan {}
+    record Limit(
+            Plan input,
+            @Nullable Expression count,
+            @Nullable Expression offset) implements StoredPlan {}
 
-    record Window(Plan input, Plan.RankFunction function, List<Integer> partitionColumns, List<SortKey> order) implements StoredPlan {}
+    record Window(Plan input, Plan.RankFunction function, List<Integer> partitionColumns, List<SortKey> order)
+            implements StoredPlan {}
 
     static StoredPlan fromPlan(Plan plan) {
- return switch (plan) {
-case Plan.TableScan node -> new TableScan(node.table(), node.columns());
-case Plan.ViewScan node -> new ViewScan(node.viewId(), node.name(), node.columns(), node.outputs());
-case Plan.SystemScan node -> new SystemScan(node.name(), node.columns(), node.outputs());
-case Plan.Values node -> new Values(node.rows(), node.types());
-case Plan.Unnest node -> new Unnest(node.input(), node.array());
-case Plan.Filter node -> new Filter(node.input(), node.predicate());
-case Plan.Project node -> new Project(node.input(), node.expressions());
-case Plan.Join node -> new Join(node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
-case Plan.Aggregate node -> new Aggregate(node.input(), node.groupKeys(), node.aggregates());
-case Plan.Distinct node -> new Distinct(node.input());
-case Plan.UnionAll node -> new UnionAll(node.inputs());
-case Plan.Sort node -> new Sort(node.input(), node.keys());
-case Plan.Limit node -> new Limit(node.input(), node.count(), node.offset());
-case Plan.Window node -> new Window(node.input(), node.function(), node.partitionColumns(), node.order());
-};
-}
+        return switch (plan) {
+            case Plan.TableScan node -> new TableScan(node.table(), node.columns());
+            case Plan.ViewScan node -> new ViewScan(node.viewId(), node.name(), node.columns(), node.outputs());
+            case Plan.SystemScan node -> new SystemScan(node.name(), node.columns(), node.outputs());
+            case Plan.Values node -> new Values(node.rows(), node.types());
+            case Plan.Unnest node -> new Unnest(node.input(), node.array());
+            case Plan.Filter node -> new Filter(node.input(), node.predicate());
+            case Plan.Project node -> new Project(node.input(), node.expressions());
+            case Plan.Join node ->
+                new Join(node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
+            case Plan.Aggregate node -> new Aggregate(node.input(), node.groupKeys(), node.aggregates());
+            case Plan.Distinct node -> new Distinct(node.input());
+            case Plan.UnionAll node -> new UnionAll(node.inputs());
+            case Plan.Sort node -> new Sort(node.input(), node.keys());
+            case Plan.Limit node -> new Limit(node.input(), node.count(), node.offset());
+            case Plan.Window node -> new Window(node.input(), node.function(), node.partitionColumns(), node.order());
+        };
+    }
 
     default Plan toPlan() {
- return switch (this) {
-case TableScan node -> new Plan.TableScan(node.table(), node.columns());
-case ViewScan node -> new Plan.ViewScan(node.viewId(), node.name(), node.columns(), node.outputs());
-case SystemScan node -> new Plan.SystemScan(node.name(), node.columns(), node.outputs());
-case Values node -> new Plan.Values(node.rows(), node.types());
-case Unnest node -> new Plan.Unnest(node.input(), node.array());
-case Filter node -> new Plan.Filter(node.input(), node.predicate());
-case Project node -> new Plan.Project(node.input(), node.expressions());
-case Join node -> new Plan.Join(node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
-case Aggregate node -> new Plan.Aggregate(node.input(), node.groupKeys(), node.aggregates());
-case Distinct node -> new Plan.Distinct(node.input());
-case UnionAll node -> new Plan.UnionAll(node.inputs());
-case Sort node -> new Plan.Sort(node.input(), node.keys());
-case Limit node -> new Plan.Limit(node.input(), node.count(), node.offset());
-case Window node -> new Plan.Window(node.input(), node.function(), node.partitionColumns(), node.order());
-};
-}
+        return switch (this) {
+            case TableScan node -> new Plan.TableScan(node.table(), node.columns());
+            case ViewScan node -> new Plan.ViewScan(node.viewId(), node.name(), node.columns(), node.outputs());
+            case SystemScan node -> new Plan.SystemScan(node.name(), node.columns(), node.outputs());
+            case Values node -> new Plan.Values(node.rows(), node.types());
+            case Unnest node -> new Plan.Unnest(node.input(), node.array());
+            case Filter node -> new Plan.Filter(node.input(), node.predicate());
+            case Project node -> new Plan.Project(node.input(), node.expressions());
+            case Join node ->
+                new Plan.Join(
+                        node.kind(), node.left(), node.right(), node.leftKeys(), node.rightKeys(), node.residual());
+            case Aggregate node -> new Plan.Aggregate(node.input(), node.groupKeys(), node.aggregates());
+            case Distinct node -> new Plan.Distinct(node.input());
+            case UnionAll node -> new Plan.UnionAll(node.inputs());
+            case Sort node -> new Plan.Sort(node.input(), node.keys());
+            case Limit node -> new Plan.Limit(node.input(), node.count(), node.offset());
+            case Window node -> new Plan.Window(node.input(), node.function(), node.partitionColumns(), node.order());
+        };
+    }
 }

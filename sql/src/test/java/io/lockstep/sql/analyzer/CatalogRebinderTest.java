@@ -1,6 +1,5 @@
 package io.lockstep.sql.analyzer;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,8 +7,8 @@ import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.CheckConstraint;
 import io.lockstep.sql.catalog.ExpressionSource;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
-import io.lockstep.sql.catalog.SqlSemantics;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.View;
 import io.lockstep.sql.expression.Evaluator;

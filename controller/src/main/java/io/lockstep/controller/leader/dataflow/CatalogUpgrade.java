@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.Ledger;
 import io.lockstep.controller.state.LedgerRecord;
@@ -14,6 +13,7 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.catalog.FeatureVersion;
 import io.lockstep.sql.catalog.InvalidDefinition;
 import io.lockstep.sql.catalog.SqlSemantics;
 import io.lockstep.sql.plan.Plans;
@@ -49,8 +49,10 @@ public final class CatalogUpgrade {
                 .map(change -> new TentativeChange(
                         change.key(),
                         change.owner(),
-                        CatalogRebinder.rebindSubset(stored, change.before(), FeatureVersion.OLDEST, ViewQueryValidator::validate),
-                        CatalogRebinder.rebindSubset(stored, change.after(), FeatureVersion.OLDEST, ViewQueryValidator::validate)))
+                        CatalogRebinder.rebindSubset(
+                                stored, change.before(), FeatureVersion.OLDEST, ViewQueryValidator::validate),
+                        CatalogRebinder.rebindSubset(
+                                stored, change.after(), FeatureVersion.OLDEST, ViewQueryValidator::validate)))
                 .toList();
     }
 

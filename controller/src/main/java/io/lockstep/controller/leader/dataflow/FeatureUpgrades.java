@@ -1,13 +1,12 @@
 package io.lockstep.controller.leader.dataflow;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.LedgerRecord.Build;
 import io.lockstep.controller.state.LedgerRecord.Outcome;
 import io.lockstep.controller.state.LedgerRecord.TentativeChange;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
+import io.lockstep.protocol.layout.ViewQueryValidator;
 import io.lockstep.runtime.VersionRange;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -16,7 +15,6 @@ import io.lockstep.sql.analyzer.CatalogRebinder;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.InvalidDefinition;
-import io.lockstep.protocol.layout.ViewQueryValidator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
