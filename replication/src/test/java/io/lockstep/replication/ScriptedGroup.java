@@ -246,7 +246,7 @@ final class ScriptedGroup {
         /** Scripts schedule the messages of one group, so every entry travels in an append. */
         @Override
         public EntryChannel getEntryChannel(int destinationId) {
-            return (_, _, _) -> false;
+            return (_, _, _, _) -> false;
         }
 
         @Override

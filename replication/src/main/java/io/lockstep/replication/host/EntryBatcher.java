@@ -2,8 +2,8 @@ package io.lockstep.replication.host;
 
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.raft.EntryChannel;
+import io.lockstep.replication.raft.RaftLog;
 import io.lockstep.runtime.Address;
-import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -12,8 +12,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the commands of all groups to one peer host in {@link EntryBatch}es, and translates each acknowledgement back
@@ -21,57 +20,54 @@ import java.util.function.LongSupplier;
  */
 final class EntryBatcher implements EntryChannel {
     /** A larger entry gains nothing from sharing a message. */
-    static final int MAX_ENTRY_BYTES = 16 << 10;
+    private static final int MAX_ENTRY_BYTES = 16 << 10;
 
-    static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
-
+    private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
     private static final int MAX_BATCH_BYTES = 96 << 10;
     private static final int ACKNOWLEDGEMENT_TIMEOUT_TICKS = 10;
 
-    private final Endpoint endpoint;
+    private final Outbox outbox;
     private final Address peer;
-    private final LongSupplier round;
-    private final Consumer<EntryBatcher> flushScheduler;
+    private final EntryView entry = new EntryView();
     private final ByteWriter entries = new ByteWriter();
     private final Queue<Batch> unacknowledgedBatches = new ArrayDeque<>();
 
-    private Batch openBatch;
+    private Batch openBatch = new Batch();
+    private @Nullable Batch spareBatch;
+    private long nextSequence;
     private long inFlightBytes;
 
+    /** The senders and indexes of a batch's entries, by ordinal. */
     private static final class Batch {
-        final long sequence;
-        final List<Callback> callbacks;
-        final LongList indexes;
+        final List<Callback> callbacks = new ArrayList<>();
+        final LongList indexes = new LongArrayList();
+        long sequence;
         int byteCount;
         int ageTicks;
-
-        Batch(long sequence, int expectedEntryCount) {
-            this.sequence = sequence;
-            this.callbacks = new ArrayList<>(expectedEntryCount);
-            this.indexes = new LongArrayList(expectedEntryCount);
-        }
     }
 
-    EntryBatcher(Endpoint endpoint, Address peer, LongSupplier round, Consumer<EntryBatcher> flushScheduler) {
-        this.endpoint = endpoint;
+    /** {@code firstSequence} must be random, so that an acknowledgement for an earlier process matches no batch. */
+    EntryBatcher(Outbox outbox, Address peer, long firstSequence) {
+        this.outbox = outbox;
         this.peer = peer;
-        this.round = round;
-        this.flushScheduler = flushScheduler;
-        // A delayed acknowledgement for an earlier process must match no batch.
-        this.openBatch = new Batch(endpoint.loop().random().nextLong(), 0);
+        this.nextSequence = firstSequence;
     }
 
     @Override
-    public boolean trySend(int groupId, EntryView entry, Callback callback) {
-        if (entry.length() > MAX_ENTRY_BYTES || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+    public boolean trySend(int groupId, RaftLog log, long index, Callback callback) {
+        if (inFlightBytes >= MAX_IN_FLIGHT_BYTES
+                || log.getEntryBytes(index) > MAX_ENTRY_BYTES
+                || !log.tryViewEntry(index, entry)
+                || !entry.isCommand()) {
             return false;
         }
         if (entries.size() == 0) {
-            flushScheduler.accept(this);
+            outbox.scheduleFlush(this);
         }
         EntryBatch.writeEntry(entries, groupId, entry);
+        entry.clearPayload();
         openBatch.callbacks.add(callback);
-        openBatch.indexes.add(entry.index());
+        openBatch.indexes.add(index);
         if (entries.size() >= MAX_BATCH_BYTES) {
             flush();
         }
@@ -82,12 +78,15 @@ final class EntryBatcher implements EntryChannel {
         if (entries.size() == 0) {
             return;
         }
+        openBatch.sequence = nextSequence++;
         openBatch.byteCount = entries.size();
+        openBatch.ageTicks = 0;
         inFlightBytes += entries.size();
         unacknowledgedBatches.add(openBatch);
-        endpoint.send(peer, new EntryBatch(openBatch.sequence, round.getAsLong(), entries.toByteArray()));
+        outbox.sendEntries(peer, openBatch.sequence, entries);
         entries.resetAndTrim(MAX_BATCH_BYTES);
-        openBatch = new Batch(openBatch.sequence + 1, openBatch.indexes.size() * 3 / 2);
+        openBatch = spareBatch == null ? new Batch() : spareBatch;
+        spareBatch = null;
     }
 
     void onAcknowledgement(EntryBatch.Acknowledgement acknowledgement) {
@@ -97,6 +96,9 @@ final class EntryBatcher implements EntryChannel {
                 batches.remove();
                 inFlightBytes -= batch.byteCount;
                 runCallbacks(batch, acknowledgement.refusedOrdinals());
+                batch.callbacks.clear();
+                batch.indexes.clear();
+                spareBatch = batch;
                 return;
             }
         }

@@ -149,7 +149,9 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
                 stateMachine.onLeadershipGained(state.term());
             }
             leader.sendAppends(sendableIndex);
-            pendingReads.confirmReads(leader, appliedPosition());
+            if (!pendingReads.isEmpty()) {
+                pendingReads.confirmReads(leader, appliedPosition());
+            }
         }
     }
 
@@ -186,9 +188,10 @@ final class HostedGroup implements ReplicatedGroup, ReplicaListener, GroupLog.Ow
             sendableIndex = log.lastIndex();
             host.onProposed(this, sendableIndex + 1);
         }
-        EntryView entry = new EntryView();
+        EntryView entry = host.proposalView();
         entry.setPayload(array, offset, length);
         requireNonNull(replica.leader()).propose(entry);
+        entry.clearPayload();
         return entry.index();
     }
 

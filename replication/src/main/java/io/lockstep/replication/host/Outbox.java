@@ -7,7 +7,9 @@ import io.lockstep.replication.raft.RaftMessage.CopyResponse;
 import io.lockstep.replication.raft.RaftMessage.SnapshotChunk;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
+import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,8 @@ final class Outbox {
     private final Map<Address, EntryBatcher> batchers = new LinkedHashMap<>();
     private final List<EntryBatcher> unflushedBatchers = new ArrayList<>();
 
+    private byte[] lastEntries = {};
+
     private static final class PendingBatch {
         final List<RaftMessage> messages = new ArrayList<>();
         long payloadBytes;
@@ -37,7 +41,20 @@ final class Outbox {
 
     EntryBatcher getBatcher(int nodeId, int groupId) {
         return batchers.computeIfAbsent(
-                getPeer(nodeId, groupId), peer -> new EntryBatcher(endpoint, peer, round, unflushedBatchers::add));
+                getPeer(nodeId, groupId),
+                peer -> new EntryBatcher(this, peer, endpoint.loop().random().nextLong()));
+    }
+
+    void scheduleFlush(EntryBatcher batcher) {
+        unflushedBatchers.add(batcher);
+    }
+
+    /** Peers that follow the same groups get the same entries, and then share one array. */
+    void sendEntries(Address peer, long sequence, ByteWriter entries) {
+        if (!Arrays.equals(lastEntries, 0, lastEntries.length, entries.array(), 0, entries.size())) {
+            lastEntries = entries.toByteArray();
+        }
+        endpoint.send(peer, new EntryBatch(sequence, round.getAsLong(), lastEntries));
     }
 
     void onAcknowledgement(Address peer, EntryBatch.Acknowledgement acknowledgement) {

@@ -62,6 +62,7 @@ public final class RaftHost implements ReplicationHost {
     private final Queue<Runnable> roundStartTasks = new ArrayDeque<>();
     private final LoadMeter load = new LoadMeter();
     private final ProposalSampler sampler;
+    private final EntryView proposalView = new EntryView();
     private final RoundPacer pacer;
     private PacingPolicy pacingPolicy = PacingPolicy.forCluster(1, 1);
     private boolean passScheduled;
@@ -220,6 +221,10 @@ public final class RaftHost implements ReplicationHost {
 
     ReplicationOptions options() {
         return options;
+    }
+
+    EntryView proposalView() {
+        return proposalView;
     }
 
     Semaphore snapshotPermits() {

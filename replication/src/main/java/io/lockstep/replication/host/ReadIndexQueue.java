@@ -16,8 +16,12 @@ final class ReadIndexQueue {
         reads.add(new PendingRead(round, commitIndex, callback));
     }
 
+    boolean isEmpty() {
+        return reads.isEmpty();
+    }
+
     void confirmReads(Leader leader, LogPosition appliedPosition) {
-        long confirmedRound = reads.isEmpty() ? 0 : leader.computeConfirmedReadRound();
+        long confirmedRound = leader.computeConfirmedReadRound();
         while (!reads.isEmpty()
                 && reads.element().round() <= confirmedRound
                 && reads.element().commitIndex() <= appliedPosition.index()) {

@@ -1,15 +1,16 @@
 package io.lockstep.replication.raft;
 
-import io.lockstep.replication.EntryView;
-
 /**
  * Carries the commands of all groups to one peer, which acknowledges them together. Sending an entry stands for an
  * {@link RaftMessage.Append} of it after an entry of the same term.
  */
 @FunctionalInterface
 public interface EntryChannel {
-    /** Returns false if the entry is too large or the channel is congested. An entry may be lost without a callback. */
-    boolean trySend(int groupId, EntryView entry, Callback callback);
+    /**
+     * Returns false unless the entry at {@code index} is a small command in memory and the channel is not congested.
+     * An entry may be lost without a callback.
+     */
+    boolean trySend(int groupId, RaftLog log, long index, Callback callback);
 
     /** Receives the peer's response to the entry at {@code index}. */
     interface Callback {

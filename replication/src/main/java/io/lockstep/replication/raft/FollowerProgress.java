@@ -2,7 +2,6 @@ package io.lockstep.replication.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.raft.RaftMessage.Append;
@@ -193,11 +192,10 @@ final class FollowerProgress implements EntryChannel.Callback {
                 || log.getTerm(nextIndex - 1) != state.term()) {
             return false;
         }
-        EntryView entry = new EntryView();
-        if (!log.tryViewEntry(nextIndex, entry) || !entry.isCommand() || !channel.trySend(state.groupId, entry, this)) {
+        if (!channel.trySend(state.groupId, log, nextIndex, this)) {
             return false;
         }
-        bytesWithoutCommitIndex += entry.length();
+        bytesWithoutCommitIndex += log.getEntryBytes(nextIndex);
         heartbeatDue |= bytesWithoutCommitIndex >= MAX_BYTES_WITHOUT_COMMIT_INDEX;
         return true;
     }

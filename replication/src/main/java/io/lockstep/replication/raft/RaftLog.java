@@ -55,6 +55,9 @@ public interface RaftLog {
      */
     void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
+    /** Returns the stored size of the entry at {@code index}, or 0 if the log does not have it. */
+    int getEntryBytes(long index);
+
     /** Points {@code target} at the retained entry {@code index}, or returns false if that is only on disk. */
     boolean tryViewEntry(long index, EntryView target);
 

@@ -172,7 +172,11 @@ final class EntryIndex {
     void advanceBase(LogPosition newBase, @Nullable Membership membership) {
         int offset = toOffset(Math.min(newBase.index(), lastIndex) + 1);
         lastIndex = Math.max(lastIndex, newBase.index());
-        fields = Arrays.copyOfRange(fields, offset, offset + computeCapacity(lastIndex - newBase.index()));
+        int entryCount = (int) (lastIndex - newBase.index());
+        System.arraycopy(fields, offset, fields, 0, entryCount * FIELD_COUNT);
+        if (fields.length / 2 > computeCapacity(entryCount)) {
+            fields = Arrays.copyOf(fields, computeCapacity(entryCount));
+        }
 
         termsByStartIndex.headMap(newBase.index()).clear();
         membershipsByIndex.headMap(newBase.index()).clear();

@@ -184,7 +184,7 @@ public final class GroupLog implements RaftLog {
         return true;
     }
 
-    /** Returns the stored size of the entry at {@code index}, or 0 if the log does not have it. */
+    @Override
     public int getEntryBytes(long index) {
         return index <= baseIndex() || index > lastIndex() ? 0 : entryIndex.getLength(index);
     }

@@ -39,15 +39,14 @@ final class PeerLink {
     private final SystemEventLoop loop;
     private final int peerId;
     private final int lane;
-    private final FrameBuffers buffers;
+    private final FrameBuffers buffers = FrameBuffers.getCurrent();
     private final SendBacklog backlog;
     private final List<byte[]> attachments = new ArrayList<>();
     private @Nullable ByteWriter pending;
     private @Nullable Channel channel;
     private boolean isConnecting;
 
-    PeerLink(PeerNetwork network, SystemEventLoop loop, FrameBuffers buffers, int peerId, int lane) {
-        this.buffers = buffers;
+    PeerLink(PeerNetwork network, SystemEventLoop loop, int peerId, int lane) {
         this.network = network;
         this.loop = loop;
         this.peerId = peerId;

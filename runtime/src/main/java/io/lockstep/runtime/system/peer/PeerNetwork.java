@@ -36,17 +36,14 @@ public final class PeerNetwork extends AbstractNetwork {
 
     record Metrics(Counter sentFrames, Counter sentBytes, Counter droppedMessages) {}
 
-    /** The links that one event loop owns, by peer and lane. */
-    private record LoopLinks(Long2ObjectMap<PeerLink> byDestination, FrameBuffers buffers) {}
-
     private final PeerSettings settings;
     private final List<SystemEventLoop> loops;
     private final Executor handshakeExecutor;
     private final Metrics metrics;
     private final LargeArrays largeArrays;
     private final Map<Integer, String> peerAddresses = new ConcurrentHashMap<>();
-    /** By loop index. */
-    private final List<LoopLinks> links = new ArrayList<>();
+    /** By the index of the loop that owns them, then by peer and lane. */
+    private final List<Long2ObjectMap<PeerLink>> links = new ArrayList<>();
 
     private final AtomicLong nextEphemeralId = new AtomicLong(new SecureRandom().nextLong(1L << 32, 1L << 55));
     private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
@@ -66,7 +63,7 @@ public final class PeerNetwork extends AbstractNetwork {
                 registry.counter("lockstep.peer.sent.frames"),
                 registry.counter("lockstep.peer.sent.bytes"),
                 registry.counter("lockstep.peer.dropped.messages"));
-        loops.forEach(_ -> links.add(new LoopLinks(new Long2ObjectOpenHashMap<>(), new FrameBuffers())));
+        loops.forEach(_ -> links.add(new Long2ObjectOpenHashMap<>()));
     }
 
     public PeerSettings settings() {
@@ -153,10 +150,12 @@ public final class PeerNetwork extends AbstractNetwork {
     protected void sendToPeer(Address sender, Address destination, Message message) {
         int lane = destination.lane() % loops.size();
         long key = (long) destination.nodeId() * loops.size() + lane;
-        LoopLinks own = links.get(sender.lane() % loops.size());
-        own.byDestination()
-                .computeIfAbsent(
-                        key, _ -> new PeerLink(this, loop(sender.lane()), own.buffers(), destination.nodeId(), lane))
-                .send(sender, destination, message);
+        Long2ObjectMap<PeerLink> ownLinks = links.get(sender.lane() % loops.size());
+        PeerLink link = ownLinks.get(key);
+        if (link == null) {
+            link = new PeerLink(this, loop(sender.lane()), destination.nodeId(), lane);
+            ownLinks.put(key, link);
+        }
+        link.send(sender, destination, message);
     }
 }

@@ -7,10 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.UnknownTypeException;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.system.transport.Sockets;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayDeque;
@@ -22,11 +24,16 @@ import org.slf4j.LoggerFactory;
 final class PeerReceiver extends ByteToMessageDecoder {
     private static final int MIN_DROPPED_BYTES = 2 << 20;
 
+    // Acknowledgements alternate with batches. A buffer that shrank to the former would need several reads per batch.
+    private static final int MIN_READ_BYTES = 16 << 10;
+    private static final int MAX_READ_BYTES = 64 << 10;
+
     /** A peer that pauses within a message must not keep the node's memory for large arrays. */
     private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
     private final PeerNetwork network;
     private final int peerId;
+    private final FrameBuffers buffers = FrameBuffers.getCurrent();
 
     /** Those of the next frame. The last one lacks {@link #missingByteCount} bytes. */
     private final ArrayDeque<byte[]> attachments = new ArrayDeque<>();
@@ -43,6 +50,14 @@ final class PeerReceiver extends ByteToMessageDecoder {
     }
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.channel()
+                .config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    }
+
+    @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         if (!context.channel().isOpen()) {
             input.skipBytes(input.readableBytes());
@@ -55,9 +70,10 @@ final class PeerReceiver extends ByteToMessageDecoder {
                 startAttachment(-length, input.skipBytes(Integer.BYTES).readBoolean());
                 scheduleStallCheck(context);
             } else if (length >= 0 && input.readableBytes() >= Integer.BYTES + length) {
-                byte[] frame = new byte[length];
-                input.skipBytes(Integer.BYTES).readBytes(frame);
-                finishFrame(frame);
+                ByteWriter frame = buffers.acquireBuffer();
+                input.skipBytes(Integer.BYTES).readBytes(frame.reserve(length), 0, length);
+                finishFrame(new ByteReader(frame.array(), 0, length));
+                buffers.releaseBuffer(frame);
             }
         }
     }
@@ -88,12 +104,12 @@ final class PeerReceiver extends ByteToMessageDecoder {
         attachmentReadCount++;
     }
 
-    private void finishFrame(byte[] frame) {
+    private void finishFrame(ByteReader frame) {
         if (isDroppingMessage) {
             isDroppingMessage = false;
             network.metrics().droppedMessages().increment();
         } else {
-            deliverMessages(new ByteReader(frame));
+            deliverMessages(frame);
         }
         releaseAttachments();
     }
