@@ -1,7 +1,9 @@
 package io.lockstep.pgwire;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.RowCodec;
 import java.time.ZoneId;
 import java.util.List;
 
@@ -13,6 +15,8 @@ public final class BindMessage {
     private String portalName = "";
     private String statementName = "";
     private int valueBytes;
+    private int formatCount;
+    private int formatsOffset;
 
     BindMessage(MessageReader body) {
         this.body = body;
@@ -47,36 +51,72 @@ public final class BindMessage {
         return statementName;
     }
 
-    /** Decodes the parameters. It charges the work meter, and may be called again after an interruption. */
-    public Object[] readParameters(List<SqlType> types, ZoneId timeZone) {
-        body.rewind(valueBytes);
+    /** Replaces the content of {@code parameters}. It charges the work meter, and may be called again after an interruption. */
+    public void readParameters(List<SqlType> types, ZoneId timeZone, PackedParameters parameters) {
         ValueCosts.chargeEncodedRow(valueBytes);
-        FormatCodes formats = FormatCodes.read(body);
-        int count = body.readUnsignedShort();
-        formats.checkCount(count, "parameter");
-        if (count != types.size()) {
-            throw MessageReader.createViolation("bind message supplies " + count
-                    + " parameters, but prepared statement \"" + statementName + "\" requires " + types.size());
+        if (valueBytes > PackedParameters.MAX_SMALL_BYTES || !tryPackValues(types, timeZone, parameters.startRow())) {
+            parameters.setValues(decodeValues(types, timeZone));
         }
-        Object[] values = new Object[count];
-        for (int i = 0; i < count; i++) {
+    }
+
+    /** Returns {@code previous}, which saves an allocation, if the formats are equal to it. */
+    public FormatCodes readResultFormats(int columnCount, FormatCodes previous) {
+        int count = body.readUnsignedShort();
+        int offset = FormatCodes.skipCodes(body, count);
+        body.expectEnd();
+        if (columnCount == 0) {
+            return FormatCodes.TEXT;
+        }
+        FormatCodes.checkCount(count, columnCount, "result");
+        return FormatCodes.decode(body.array(), offset, count, previous);
+    }
+
+    /** Returns false if the row is large, which a short text such as {@code 1e100000} can also cause. */
+    private boolean tryPackValues(List<SqlType> types, ZoneId timeZone, ByteWriter row) {
+        readParameterHeader(types.size());
+        for (int i = 0; i < types.size(); i++) {
+            int length = body.readInt();
+            if (length == NULL_LENGTH) {
+                RowCodec.writeValue(row, null);
+            } else {
+                ValueDecoder.writeField(
+                        body.array(), body.skip(length), length, types.get(i), isBinary(i), timeZone, row);
+            }
+            if (row.size() > PackedParameters.MAX_SMALL_BYTES) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private Object[] decodeValues(List<SqlType> types, ZoneId timeZone) {
+        readParameterHeader(types.size());
+        Object[] values = new Object[types.size()];
+        for (int i = 0; i < values.length; i++) {
             int length = body.readInt();
             if (length != NULL_LENGTH) {
                 values[i] = ValueDecoder.decode(
-                        body.array(), body.skip(length), length, types.get(i), formats.isBinary(i), timeZone);
+                        body.array(), body.skip(length), length, types.get(i), isBinary(i), timeZone);
             }
         }
         ValueCosts.chargeRow(values);
         return values;
     }
 
-    public FormatCodes readResultFormats(int columnCount) {
-        FormatCodes formats = FormatCodes.read(body);
-        body.expectEnd();
-        if (columnCount == 0) {
-            return FormatCodes.TEXT;
+    private void readParameterHeader(int expectedCount) {
+        body.rewind(valueBytes);
+        formatCount = body.readUnsignedShort();
+        formatsOffset = FormatCodes.skipCodes(body, formatCount);
+        int count = body.readUnsignedShort();
+        FormatCodes.checkCount(formatCount, count, "parameter");
+        if (count != expectedCount) {
+            throw MessageReader.createViolation("bind message supplies " + count
+                    + " parameters, but prepared statement \"" + statementName + "\" requires " + expectedCount);
         }
-        formats.checkCount(columnCount, "result");
-        return formats;
+    }
+
+    private boolean isBinary(int parameterIndex) {
+        return formatCount > 0
+                && FormatCodes.isBinary(body.array(), formatsOffset, formatCount == 1 ? 0 : parameterIndex);
     }
 }

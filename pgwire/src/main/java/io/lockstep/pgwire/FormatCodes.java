@@ -17,26 +17,49 @@ public final class FormatCodes {
         this.binaryFlags = binaryFlags;
     }
 
-    static FormatCodes read(MessageReader body) {
-        int count = body.readUnsignedShort();
+    /** Validates the next {@code count} codes of {@code body}, and returns their offset. */
+    static int skipCodes(MessageReader body, int count) {
+        int offset = body.skip(0);
+        for (int i = 0; i < count; i++) {
+            int code = body.readUnsignedShort();
+            if (code > 1) {
+                throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
+            }
+        }
+        return offset;
+    }
+
+    /** Decodes {@code count} validated codes. Returns {@code candidate} if it has the same ones. */
+    static FormatCodes decode(byte[] codes, int offset, int count, FormatCodes candidate) {
         if (count <= 1) {
-            return count == 1 && readIsBinary(body) ? BINARY : TEXT;
+            return count == 1 && isBinary(codes, offset, 0) ? BINARY : TEXT;
+        }
+        boolean isEqual = candidate.binaryFlags.length == count;
+        for (int i = 0; isEqual && i < count; i++) {
+            isEqual = candidate.binaryFlags[i] == isBinary(codes, offset, i);
+        }
+        if (isEqual) {
+            return candidate;
         }
         boolean[] binaryFlags = new boolean[count];
         for (int i = 0; i < count; i++) {
-            binaryFlags[i] = readIsBinary(body);
+            binaryFlags[i] = isBinary(codes, offset, i);
         }
         return new FormatCodes(binaryFlags);
+    }
+
+    static boolean isBinary(byte[] codes, int offset, int index) {
+        return codes[offset + Short.BYTES * index + 1] == 1;
     }
 
     public boolean isBinary(int index) {
         return binaryFlags[binaryFlags.length == 1 ? 0 : index];
     }
 
-    void checkCount(int valueCount, String kind) {
-        if (binaryFlags.length != 1 && binaryFlags.length != valueCount) {
+    static void checkCount(int codeCount, int valueCount, String kind) {
+        if (codeCount > 1 && codeCount != valueCount) {
             throw MessageReader.createViolation(
-                    "bind message has " + binaryFlags.length + " " + kind + " formats for " + valueCount + " values");
+                    "bind message has " + codeCount + " " + kind + " formats for " + valueCount + " values");
         }
     }
 
@@ -48,13 +71,5 @@ public final class FormatCodes {
     @Override
     public int hashCode() {
         return Arrays.hashCode(binaryFlags);
-    }
-
-    private static boolean readIsBinary(MessageReader body) {
-        int code = body.readUnsignedShort();
-        if (code > 1) {
-            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
-        }
-        return code == 1;
     }
 }

@@ -93,13 +93,15 @@ public final class OutputBuffer {
         return deferred == null ? 0 : deferred.size();
     }
 
-    /** Ends {@link #defer} and returns the messages that it held back. */
-    public byte[] takeDeferred() {
+    /** Ends {@link #defer} and returns the messages that it held back. Pass them to {@link #releaseDeferred} afterwards. */
+    public ByteWriter takeDeferred() {
         ByteWriter taken = requireNonNull(deferred, "no output is deferred");
         deferred = null;
-        byte[] bytes = taken.toByteArray();
-        pool.release(taken);
-        return bytes;
+        return taken;
+    }
+
+    public void releaseDeferred(ByteWriter messages) {
+        pool.release(messages);
     }
 
     void flush() {

@@ -23,9 +23,10 @@ record AcknowledgingHandler(PgConnection connection) implements FrontendHandler 
 
     @Override
     public void onBind(BindMessage message) {
-        assertThat(message.readParameters(List.of(SqlType.BIGINT, SqlType.TEXT), ZoneOffset.UTC))
-                .hasSize(2);
-        var _ = message.readResultFormats(2);
+        PackedParameters parameters = new PackedParameters();
+        message.readParameters(List.of(SqlType.BIGINT, SqlType.TEXT), ZoneOffset.UTC, parameters);
+        assertThat(parameters.decode()).hasSize(2);
+        var _ = message.readResultFormats(2, FormatCodes.TEXT);
         BackendMessages.writeBindComplete(getOutput());
     }
 

@@ -17,11 +17,11 @@ import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.StatusReporter;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
-import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ViewClient;
 import io.lockstep.protocol.view.client.RoutingViewClient;
@@ -29,7 +29,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.Simulation;
-import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,26 +179,20 @@ final class SimulatedViews {
                 onResult.accept(localPage);
                 return;
             }
-            read.read(request, SECONDS.toNanos(5), createCallback(onResult));
+            read.read(request, SECONDS.toNanos(5)).addCallback(createCallback(onResult));
         });
     }
 
     /** Passes the page, the SQLSTATE or {@link #RETIRED} to {@code onResult}. */
-    static ReadCallback createCallback(Consumer<Object> onResult) {
-        return new ReadCallback() {
-            @Override
-            public void onPage(Page page) {
+    static BiConsumer<Page, Throwable> createCallback(Consumer<Object> onResult) {
+        return (page, failure) -> {
+            if (failure instanceof SqlException e) {
+                onResult.accept(
+                        e.error().equals(ShardResult.STALE_PLAN)
+                                ? RETIRED
+                                : e.error().sqlState());
+            } else {
                 onResult.accept(page);
-            }
-
-            @Override
-            public void onError(SqlError error) {
-                onResult.accept(error.sqlState());
-            }
-
-            @Override
-            public void onDataflowRetired() {
-                onResult.accept(RETIRED);
             }
         };
     }
@@ -218,7 +212,7 @@ final class SimulatedViews {
         };
     }
 
-    private static Cut createCut(long number) {
+    static Cut createCut(long number) {
         return new Cut(number, 0, 0, new long[1], new long[1]);
     }
 

@@ -5,10 +5,12 @@ import static io.lockstep.view.SimulatedViews.PROJECTOR_NODE_ID;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.Simulation;
@@ -20,7 +22,10 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewRoutingTest {
     private final SimulatedViews views = new SimulatedViews(1, 64 << 20);
@@ -37,6 +42,50 @@ class ViewRoutingTest {
                 (client, onResult) -> onResult.accept(
                         client.prepare(ViewModel.SHAPE).tryRead(requestPage(1), new ByteWriter()) != null));
         assertThat(isAnswered).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void localWaitEndsOnceTheCutIsBothPublishedAndKnown(boolean isPublishedFirst) {
+        List<Frame> frames = views.model.advanceCut(20, 0.8);
+        long cut = views.model.getLatestCut();
+        LoopFuture<Boolean> laterWait = startLocalWait(cut + 1);
+        LoopFuture<Boolean> wait = startLocalWait(cut);
+        List<Runnable> events = List.of(
+                () -> views.projector.append(frames), () -> views.cluster.publishCut(SimulatedViews.createCut(cut)));
+
+        for (Runnable event : isPublishedFirst ? events : events.reversed()) {
+            assertThat(wait.isDone()).isFalse();
+            event.run();
+            simulation.runFor(Duration.ofMillis(30));
+        }
+
+        assertThat(wait.resultNow()).isTrue();
+        assertThat(laterWait.isDone()).isFalse();
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(laterWait.resultNow()).as("other replicas should be asked").isFalse();
+    }
+
+    @Test
+    void onePublicationReleasesManyLocalWaits() {
+        long cut = views.model.getLatestCut() + 1;
+        List<LoopFuture<Boolean>> waits = views.call(0, (client, onResult) -> {
+            PreparedRead read = client.prepare(ViewModel.SHAPE);
+            onResult.accept(Stream.generate(() -> read.awaitLocalCut(requestPage(cut), SECONDS.toNanos(5)))
+                    .limit(1000)
+                    .toList());
+        });
+        views.writeCut(20);
+        simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(waits).allMatch(LoopFuture::resultNow);
+    }
+
+    private LoopFuture<Boolean> startLocalWait(long cut) {
+        return views.call(
+                0,
+                (client, onResult) -> onResult.accept(
+                        client.prepare(ViewModel.SHAPE).awaitLocalCut(requestPage(cut), SECONDS.toNanos(5))));
     }
 
     @Test
@@ -76,10 +125,8 @@ class ViewRoutingTest {
         String sqlState = views.call(GATEWAY_NODE_ID, (client, onResult) -> {
             PreparedRead read = client.prepare(ViewModel.SHAPE);
             for (int offset = 1; offset <= runningReadCount; offset++) {
-                read.read(
-                        new ReadRequest(0, new byte[0], null, false, offset, 1, 0, false),
-                        SECONDS.toNanos(5),
-                        SimulatedViews.createCallback(outcomes::add));
+                read.read(new ReadRequest(0, new byte[0], null, false, offset, 1, 0, false), SECONDS.toNanos(5))
+                        .addCallback(SimulatedViews.createCallback(outcomes::add));
             }
             try {
                 read.tryRead(request, new ByteWriter());
@@ -162,8 +209,8 @@ class ViewRoutingTest {
             List<Object> outcomes = new ArrayList<>();
             PreparedRead read = client.prepare(ViewModel.SHAPE);
             IntStream.range(0, readCount)
-                    .forEach(i -> read.read(
-                            requests.apply(i), SECONDS.toNanos(5), SimulatedViews.createCallback(outcomes::add)));
+                    .forEach(i -> read.read(requests.apply(i), SECONDS.toNanos(5))
+                            .addCallback(SimulatedViews.createCallback(outcomes::add)));
             onResult.accept(outcomes);
         });
     }

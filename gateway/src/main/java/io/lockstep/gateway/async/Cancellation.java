@@ -7,6 +7,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,18 @@ public final class Cancellation {
                 result.completeExceptionally(new SqlException(reason));
             }
         });
+    }
+
+    /** Returns the outcome of {@code operation}, which a cancellation aborts and fails with its reason. */
+    public <T> LoopFuture<T> awaitOperation(LoopFuture<T> operation) {
+        if (reason != null) {
+            operation.cancel();
+        }
+        return addListener(operation, operation::cancel)
+                .exceptionallyCompose(failure -> LoopFuture.failedFuture(
+                        failure instanceof CancellationException && reason != null
+                                ? new SqlException(reason)
+                                : failure));
     }
 
     /** Waits until {@code future} has succeeded or failed. A cancellation ends the wait, but not the future. */

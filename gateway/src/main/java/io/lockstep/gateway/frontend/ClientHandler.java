@@ -2,7 +2,6 @@ package io.lockstep.gateway.frontend;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.statement.Portal;
 import io.lockstep.gateway.statement.PreparedStatement;
 import io.lockstep.gateway.statement.StatementCache;
@@ -16,16 +15,15 @@ import io.lockstep.pgwire.PgConnection;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.work.WorkInterruption;
-import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.type.SqlType;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +46,12 @@ final class ClientHandler implements FrontendHandler {
     private final StatementRegistry registry;
     private final StatementExecutor executor;
     private final Runnable closeListener;
+    // Fields, so that a request does not allocate them.
+    private final Runnable bindCompletion = this::writeBindComplete;
+    private final Runnable requestCompletion = this::sendReadyForQuery;
+    private final Function<Void, LoopFuture<Void>> flushIfFull;
+    private final Consumer<@Nullable Throwable> stepCallback = this::finishStep;
+    private Cancellable statementTimer = Cancellable.NONE;
     private Cancellable idleTimer = Cancellable.NONE;
     private boolean isRunning;
     private boolean isDisconnected;
@@ -58,6 +62,7 @@ final class ClientHandler implements FrontendHandler {
         this.registry = new StatementRegistry(session, cache);
         this.executor = new StatementExecutor(session, registry);
         this.closeListener = closeListener;
+        this.flushIfFull = _ -> executor.flushWritesIfFull();
     }
 
     /** Handles a cancel request. Thread-safe. */
@@ -114,37 +119,7 @@ final class ClientHandler implements FrontendHandler {
     @Override
     public void onBind(BindMessage message) {
         cancelIdleTimer();
-        PreparedStatement statement = registry.getStatement(message.statementName());
-        ZoneId timeZone = session.settings().timeZone();
-        Portal portal = tryBindWithinBudget(statement, message, timeZone);
-        if (portal != null) {
-            completeBind(message.portalName(), portal);
-            runStep(LoopFuture.DONE);
-            return;
-        }
-        BindMessage detached = message.detach();
-        connection.memory().reserve(detached.valueBytes(), "parameters");
-        runStep(SessionWork.computeOffLoop(session, () -> Portal.bind(statement, detached, timeZone))
-                .whenComplete((_, _) -> connection.memory().release(detached.valueBytes()))
-                .thenAccept(bound -> completeBind(detached.portalName(), bound)));
-    }
-
-    private static @Nullable Portal tryBindWithinBudget(
-            PreparedStatement statement, BindMessage message, ZoneId timeZone) {
-        WorkMeter meter = WorkMeter.getCurrent();
-        long previousLimit = meter.startBudget();
-        try {
-            return Portal.bind(statement, message, timeZone);
-        } catch (WorkInterruption _) {
-            return null;
-        } finally {
-            meter.endBudget(previousLimit);
-        }
-    }
-
-    private void completeBind(String portalName, Portal portal) {
-        registry.addPortal(portalName, portal);
-        BackendMessages.writeBindComplete(session.output());
+        runStep(registry.bindPortal(message).thenRun(bindCompletion));
     }
 
     @Override
@@ -219,26 +194,24 @@ final class ClientHandler implements FrontendHandler {
     }
 
     void sendReadyForQuery() {
+        char status = executor.finishRequest();
         ByteWriter out = session.output();
         session.parameters().reportChanges(out);
-        BackendMessages.writeReadyForQuery(
-                out,
-                session.coordinator().isFailed() ? 'E' : session.coordinator().isInBlock() ? 'T' : 'I');
+        BackendMessages.writeReadyForQuery(out, status);
         connection.output().requestFlush();
         long timeoutNanos = session.settings().idleInTransactionTimeoutNanos();
-        if (timeoutNanos > 0 && session.coordinator().isInBlock()) {
+        if (timeoutNanos > 0 && status != 'I') {
             cancelIdleTimer();
             idleTimer = session.lane().loop().schedule(timeoutNanos, () -> connection.terminate(IDLE_TOO_LONG));
         }
     }
 
+    private void writeBindComplete() {
+        BackendMessages.writeBindComplete(session.output());
+    }
+
     private LoopFuture<Void> finishRequest() {
-        LoopFuture<Void> outcome = executor.sync();
-        if (!outcome.hasSucceeded()) {
-            return outcome.thenRun(this::sendReadyForQuery);
-        }
-        sendReadyForQuery();
-        return outcome;
+        return executor.sync().thenRun(requestCompletion);
     }
 
     private LoopFuture<Void> reportError(SqlError cause) {
@@ -253,10 +226,7 @@ final class ClientHandler implements FrontendHandler {
     }
 
     private void runStep(LoopFuture<Void> step) {
-        awaitStep(
-                step.hasSucceeded()
-                        ? executor.flushWritesIfFull()
-                        : step.thenCompose(_ -> executor.flushWritesIfFull()));
+        awaitStep(step.thenCompose(flushIfFull));
     }
 
     private void awaitStep(LoopFuture<Void> step) {
@@ -266,27 +236,29 @@ final class ClientHandler implements FrontendHandler {
         isRunning = true;
         connection.suspend();
         long timeoutNanos = session.settings().statementTimeoutNanos();
-        Cancellable timeout = timeoutNanos == 0
+        statementTimer = timeoutNanos == 0
                 ? Cancellable.NONE
                 : session.lane()
                         .loop()
                         .schedule(timeoutNanos, () -> session.cancellation().cancel(TIMED_OUT));
-        Futures.addCallback(step, failure -> {
-            timeout.cancel();
-            isRunning = false;
-            if (failure != null) {
-                onError(failure);
-            }
-            if (isRunning) {
-                return;
-            }
-            session.cancellation().reset();
-            if (isDisconnected) {
-                releaseSession();
-            } else {
-                connection.resume();
-            }
-        });
+        Futures.addCallback(step, stepCallback);
+    }
+
+    private void finishStep(@Nullable Throwable failure) {
+        statementTimer.cancel();
+        isRunning = false;
+        if (failure != null) {
+            onError(failure);
+        }
+        if (isRunning) {
+            return;
+        }
+        session.cancellation().reset();
+        if (isDisconnected) {
+            releaseSession();
+        } else {
+            connection.resume();
+        }
     }
 
     private void cancelIdleTimer() {

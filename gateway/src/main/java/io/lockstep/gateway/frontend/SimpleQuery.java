@@ -18,6 +18,7 @@ import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.parser.SqlText;
 import io.lockstep.sql.type.TextFormat;
+import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
 import java.time.ZoneId;
 import java.util.Iterator;
@@ -122,6 +123,7 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
                 parameters[i] = TextFormat.parse(
                         shape.literals().get(i), statement.parameterTypes().get(i), timeZone);
             }
+            ValueCosts.chargeRow(parameters);
             return Optional.of(new Portal(statement, parameters, FormatCodes.TEXT));
         });
     }
@@ -137,7 +139,8 @@ record SimpleQuery(Session session, StatementRegistry registry, StatementExecuto
     }
 
     private LoopFuture<Void> executePortal(Portal portal) {
-        if (portal.parameters().length < portal.statement().parameterTypes().size()) {
+        if (portal.parameters().decode().length
+                < portal.statement().parameterTypes().size()) {
             throw new SqlException(
                     SqlState.UNDEFINED_PARAMETER,
                     "there is no parameter $"

@@ -42,6 +42,7 @@ final class IndexAccess {
     private final boolean needsParameters;
     private final boolean computesOutputs;
     private @Nullable PreparedRead storedRowRead;
+    private @Nullable PackedRequestEncoder requestEncoder;
 
     private IndexAccess(Dataflow dataflow, AccessPath path, ScanQuery query) {
         this.dataflow = dataflow;
@@ -130,12 +131,24 @@ final class IndexAccess {
         return new ReadShape(dataflow.id(), isFilterPushed ? path.residual() : Expressions.TRUE, outputs, encoding);
     }
 
+    /** Returns whether the replica evaluates expressions with parameters. */
+    boolean needsParameters() {
+        return needsParameters;
+    }
+
     /** Returns the {@link ReadRequest#context} of one execution. */
     @Nullable
     PortableContext captureContext(StatementContext context) {
         return needsClock || needsParameters
                 ? PortableContext.capture(context, context.parameters(), needsClock)
                 : null;
+    }
+
+    PackedRequestEncoder getRequestEncoder() {
+        if (requestEncoder == null) {
+            requestEncoder = new PackedRequestEncoder(this, query);
+        }
+        return requestEncoder;
     }
 
     List<KeyRange> evaluateRanges(EvaluationContext context) {

@@ -2,13 +2,13 @@ package io.lockstep.gateway.query;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
-import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.token.Token;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
@@ -91,8 +91,8 @@ final class IndexRowSource implements RowSource {
 
     @Override
     public void close() {
-        cursors.forEach(Cursor::cancelRead);
         request.cancel();
+        cursors.forEach(Cursor::cancelRead);
         pin.cancel();
     }
 
@@ -155,9 +155,7 @@ final class IndexRowSource implements RowSource {
         private final int partition;
         private final KeyRange range;
         private @Nullable ReadRequest continuation;
-        private @Nullable Cancellable startedRead;
-        private @Nullable Page receivedPage;
-        private @Nullable SqlError failure;
+        private @Nullable LoopFuture<Page> startedRead;
 
         Cursor(int partition, KeyRange range) {
             this.partition = partition;
@@ -167,25 +165,25 @@ final class IndexRowSource implements RowSource {
         /** Appends the next page to {@link #heldRows}, or returns null if that has to wait for {@link #startRead}. */
         @Nullable
         Page takePage() {
-            if (failure != null) {
-                throw new SqlException(failure);
+            if (startedRead != null && !startedRead.hasSucceeded()) {
+                if (startedRead.failure() instanceof SqlException error) {
+                    throw error;
+                }
+                return null;
             }
-            Page page = startedRead == null ? read.tryRead(createRequest(), heldRows) : receivedPage;
+            Page page = startedRead == null ? read.tryRead(createRequest(), heldRows) : startedRead.resultNow();
             if (page != null) {
                 heldRows.writeBytes(page.rows());
                 continuation = page.next();
                 startedRead = null;
-                receivedPage = null;
             }
             return page;
         }
 
         void startRead() {
             if (startedRead == null) {
-                startedRead = read.read(
-                        createRequest(),
-                        session.settings().waitTimeoutNanos(),
-                        new PageCallback(this::onPage, this::onError));
+                startedRead = read.read(createRequest(), session.settings().waitTimeoutNanos());
+                startedRead.addCallback((_, _) -> deliverPage());
             }
         }
 
@@ -193,16 +191,6 @@ final class IndexRowSource implements RowSource {
             if (startedRead != null) {
                 startedRead.cancel();
             }
-        }
-
-        private void onPage(Page page) {
-            receivedPage = page;
-            deliverPage();
-        }
-
-        private void onError(SqlError error) {
-            failure = error;
-            deliverPage();
         }
 
         private ReadRequest createRequest() {

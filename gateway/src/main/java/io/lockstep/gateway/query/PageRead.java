@@ -5,17 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Snapshot;
-import io.lockstep.gateway.session.Transaction;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.pgwire.PackedParameters;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
-import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.RowEncoding;
-import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LruCache;
@@ -23,6 +21,7 @@ import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.AccessPath;
 import io.lockstep.sql.plan.KeyRange;
 import io.lockstep.sql.plan.Plan;
@@ -30,8 +29,10 @@ import io.lockstep.sql.plan.ScanQuery;
 import io.lockstep.storage.KeyCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +44,12 @@ public final class PageRead {
 
     private final ScanQuery query;
     private final long catalogVersion;
+    private final boolean isDeterministic;
 
     private final LruCache<FormatCodes, PreparedRead> preparedReads = new LruCache<>(MAX_CACHED_ENCODINGS);
     private long metadataVersion = -1;
     private @Nullable IndexAccess access;
+
     private boolean isForwarded;
     private @Nullable PreparedRead lastRead;
     private FormatCodes lastFormats = FormatCodes.TEXT;
@@ -54,6 +57,10 @@ public final class PageRead {
     private PageRead(ScanQuery query, long catalogVersion) {
         this.query = query;
         this.catalogVersion = catalogVersion;
+        this.isDeterministic = Stream.concat(
+                        query.outputs().stream(), Stream.of(query.filter(), query.limit(), query.offset()))
+                .filter(Objects::nonNull)
+                .allMatch(Expressions::isDeterministic);
     }
 
     static @Nullable PageRead match(@Nullable ScanQuery query, Catalog catalog) {
@@ -61,45 +68,56 @@ public final class PageRead {
         return isMatch ? new PageRead(requireNonNull(query), catalog.version()) : null;
     }
 
-    /** Writes the rows and CommandComplete. Returns null, having done nothing, if the general path must run. */
-    public @Nullable LoopFuture<Void> tryExecute(
-            Session session, Object[] parameters, FormatCodes formats, @Nullable ReadAhead readAhead) {
-        IndexAccess index = getAccess(session);
-        if (index == null) {
-            return null;
-        }
+    /** Returns whether an index can serve the query now. Otherwise the general path must run. */
+    public boolean isAvailable(Session session) {
+        return getAccess(session) != null;
+    }
+
+    /** Returns whether the query needs nothing from a transaction, such as its timestamp. */
+    public boolean isDeterministic() {
+        return isDeterministic;
+    }
+
+    /**
+     * Writes the rows at a cut that covers the session's token, and CommandComplete. Call it right after {@link #isAvailable}.
+     */
+    public LoopFuture<Void> execute(
+            Session session, PackedParameters parameters, FormatCodes formats, @Nullable ReadAhead readAhead) {
+        IndexAccess index = requireNonNull(access);
         PreparedRead read = prepareRead(session, index, formats);
-        Transaction transaction = session.transaction();
-        transaction.isolation().recordReadWithoutLock();
-        boolean isLatest = session.settings().readsLatest();
-        if (transaction.isolation().holdsOneCut()) {
-            return transaction.isolation().acquireSnapshot(isLatest).thenCompose(snapshot -> {
-                if (snapshot.catalog().version() != catalogVersion) {
-                    throw new SqlException(ShardResult.STALE_PLAN);
-                }
-                return readRange(session, index, read, parameters, snapshot);
-            });
+        if (session.settings().readsLatest()) {
+            return session.token()
+                    .awaitCoverage(true)
+                    .thenCompose(_ -> readRange(session, index, read, parameters, null));
         }
-        LoopFuture<Void> coverage = session.token().awaitCoverage(isLatest);
-        LoopFuture<Page> earlyPage = readAhead != null && !isLatest && coverage.hasSucceeded()
-                ? readAhead.takePage(this, parameters, formats)
-                : null;
-        if (earlyPage != null
-                && earlyPage.hasSucceeded()
-                && earlyPage.resultNow().next() == null) {
+        LoopFuture<Page> earlyPage = readAhead == null ? null : readAhead.takePage(this, parameters, formats);
+        if (earlyPage == null) {
+            return readRange(session, index, read, parameters, null);
+        }
+        if (earlyPage.hasSucceeded() && earlyPage.resultNow().next() == null) {
             session.output().writeBytes(earlyPage.resultNow().rows());
             return completeWithPage(session, earlyPage.resultNow());
         }
-        if (earlyPage != null) {
-            return session.cancellation()
-                    .awaitCompletion(earlyPage)
-                    .thenCompose(_ -> earlyPage.hasSucceeded()
-                            ? new Pager(session, read, null).run(earlyPage.resultNow())
-                            : readRange(session, index, read, parameters, null));
-        }
-        return coverage.hasSucceeded()
-                ? readRange(session, index, read, parameters, null)
-                : coverage.thenCompose(_ -> readRange(session, index, read, parameters, null));
+        return session.cancellation()
+                .awaitCompletion(earlyPage)
+                .thenCompose(_ -> earlyPage.hasSucceeded()
+                        ? new Pager(session, read, null).run(earlyPage.resultNow())
+                        : readRange(session, index, read, parameters, null));
+    }
+
+    /** Like {@link #execute}, at the cut that the session's read-only transaction holds. */
+    public LoopFuture<Void> executeAtSnapshot(Session session, PackedParameters parameters, FormatCodes formats) {
+        IndexAccess index = requireNonNull(access);
+        PreparedRead read = prepareRead(session, index, formats);
+        return session.transaction()
+                .isolation()
+                .acquireSnapshot(session.settings().readsLatest())
+                .thenCompose(snapshot -> {
+                    if (snapshot.catalog().version() != catalogVersion) {
+                        throw new SqlException(ShardResult.STALE_PLAN);
+                    }
+                    return readRange(session, index, read, parameters, snapshot);
+                });
     }
 
     /** Returns whether some partitions of the index are only on other nodes. */
@@ -109,42 +127,47 @@ public final class PageRead {
 
     /** Starts reading the first page at exactly {@code cut}, or returns null if this execution has no such page. */
     @Nullable
-    Cancellable readAtCut(Session session, Object[] parameters, FormatCodes formats, long cut, ReadCallback callback) {
+    LoopFuture<Page> readAtCut(Session session, PackedParameters parameters, FormatCodes formats, long cut) {
         IndexAccess index = getAccess(session);
         ReadRequest request = index == null ? null : createRequestWithinBudget(session, index, parameters, cut, true);
         if (index == null || request == null) {
             return null;
         }
-        return WorkMeter.callOnLoop(() -> startRead(session, prepareRead(session, index, formats), request, callback));
+        return WorkMeter.callOnLoop(() -> startRead(session, prepareRead(session, index, formats), request));
     }
 
-    private static Cancellable startRead(
-            Session session, PreparedRead read, ReadRequest request, ReadCallback callback) {
+    private static LoopFuture<Page> startRead(Session session, PreparedRead read, ReadRequest request) {
         // The end of the output serves as scratch space, since the rows are not due yet.
         ByteWriter output = session.output();
         int offset = output.size();
         Page page = read.tryRead(request, output);
         if (page == null) {
-            return read.read(request, session.settings().waitTimeoutNanos(), callback);
+            return read.read(request, session.settings().waitTimeoutNanos());
         }
         byte[] rows = Arrays.copyOfRange(output.array(), offset, output.size());
         output.setSize(offset);
-        callback.onPage(new Page(page.cut(), page.rowCount(), rows, page.next()));
-        return Cancellable.NONE;
+        return LoopFuture.completedFuture(new Page(page.cut(), page.rowCount(), rows, page.next()));
     }
 
-    private static LoopFuture<Void> readRange(
-            Session session, IndexAccess index, PreparedRead read, Object[] parameters, @Nullable Snapshot snapshot) {
+    private LoopFuture<Void> readRange(
+            Session session,
+            IndexAccess index,
+            PreparedRead read,
+            PackedParameters parameters,
+            @Nullable Snapshot snapshot) {
         long cut = snapshot != null
                 ? snapshot.cut().number()
-                : Math.max(session.token().minimumCut(), index.dataflow().activeFromCut());
+                : Math.max(
+                        session.token().findEarliestCoveringCut(),
+                        index.dataflow().activeFromCut());
         ReadRequest request;
         try {
             request = createRequestWithinBudget(session, index, parameters, cut, snapshot != null);
         } catch (WorkInterruption _) {
+            Object[] values = parameters.decode();
             return SessionWork.computeOffLoop(
                             session,
-                            () -> Optional.ofNullable(createRequest(session, index, parameters, cut, snapshot != null)))
+                            () -> Optional.ofNullable(createRequest(session, index, values, cut, snapshot != null)))
                     .thenCompose(computed -> sendPages(session, read, computed.orElse(null)));
         }
         return sendPages(session, read, request);
@@ -154,7 +177,8 @@ public final class PageRead {
         if (request == null) {
             return complete(session, 0);
         }
-        Page page = read.tryRead(request, session.output());
+        boolean isCovered = request.isExactCut() || !session.token().hasPositions();
+        Page page = isCovered ? read.tryRead(request, session.output()) : null;
         if (page != null && page.next() == null) {
             return completeWithPage(session, page);
         }
@@ -171,12 +195,14 @@ public final class PageRead {
         return LoopFuture.DONE;
     }
 
-    private static @Nullable ReadRequest createRequestWithinBudget(
-            Session session, IndexAccess index, Object[] parameters, long cut, boolean isExactCut) {
+    private @Nullable ReadRequest createRequestWithinBudget(
+            Session session, IndexAccess index, PackedParameters parameters, long cut, boolean isExactCut) {
         WorkMeter meter = WorkMeter.getCurrent();
         long previousLimit = meter.startBudget();
         try {
-            return createRequest(session, index, parameters, cut, isExactCut);
+            return isDeterministic && !parameters.isLarge()
+                    ? index.getRequestEncoder().encodeRequest(parameters, cut, isExactCut)
+                    : createRequest(session, index, parameters.decode(), cut, isExactCut);
         } finally {
             meter.endBudget(previousLimit);
         }

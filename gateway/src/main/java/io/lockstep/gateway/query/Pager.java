@@ -1,10 +1,12 @@
 package io.lockstep.gateway.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lockstep.gateway.async.Cancellation;
 import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionToken;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
 import io.lockstep.protocol.view.ReadRequest;
@@ -12,13 +14,20 @@ import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Continues a read that has to wait, go to another node, or return more than one page. */
+/**
+ * Continues a read that has to wait, go to another node, or return more than one page. A read that needs a later cut waits
+ * for the local replica to publish it, and then writes its rows straight to the output like any other local read.
+ */
 final class Pager {
+    /** After this long, the local replica or the token's shard has a fault, and other replicas are asked too. */
+    private static final long MAX_LOCAL_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
     private final Session session;
     private final PreparedRead read;
     private @Nullable ReadRequest nextRequest;
     private @Nullable Cancellable pin;
     private long rowCount;
+    private long pageStartNanos;
 
     Pager(Session session, PreparedRead read, @Nullable ReadRequest request) {
         this.session = session;
@@ -34,7 +43,7 @@ final class Pager {
                         () -> nextRequest != null,
                         () -> session.drainOutputIfFull()
                                 .thenCompose(_ -> awaitTurn())
-                                .thenCompose(_ -> readPage()))
+                                .thenCompose(_ -> startPage()))
                 .whenComplete((_, _) -> {
                     if (pin != null) {
                         pin.cancel();
@@ -47,13 +56,38 @@ final class Pager {
         return rowCount == 0 ? LoopFuture.DONE : session.lane().pageTurns().awaitTurn();
     }
 
-    private LoopFuture<Void> readPage() {
-        return session.cancellation()
-                .<Page>start(page -> read.read(
-                        requireNonNull(nextRequest),
-                        session.settings().waitTimeoutNanos(),
-                        new PageCallback(page::complete, Futures.failing(page))))
-                .thenAccept(this::addPage);
+    private LoopFuture<Void> startPage() {
+        pageStartNanos = session.lane().loop().nowNanos();
+        return readPage(true);
+    }
+
+    private LoopFuture<Void> readPage(boolean mayWaitLocally) {
+        Cancellation cancellation = session.cancellation();
+        cancellation.throwIfCancelled();
+        SessionToken token = session.token();
+        ReadRequest request = requireNonNull(nextRequest);
+        if (!request.isExactCut()) {
+            request = request.withMinimumCut(Math.max(request.cut(), token.findEarliestCoveringCut()));
+        }
+        long elapsedNanos = session.lane().loop().nowNanos() - pageStartNanos;
+        long remainingNanos = Math.max(0, session.settings().waitTimeoutNanos() - elapsedNanos);
+        long localWaitNanos = Math.min(remainingNanos, MAX_LOCAL_WAIT_NANOS - elapsedNanos);
+        LoopFuture<Boolean> publication =
+                mayWaitLocally && localWaitNanos > 0 ? read.awaitLocalCut(request, localWaitNanos) : null;
+        if (publication != null) {
+            return cancellation.awaitOperation(publication).thenCompose(this::readPage);
+        }
+        if (!request.isExactCut() && token.hasPositions()) {
+            return token.awaitCoverageWithin(remainingNanos).thenCompose(_ -> readPage(mayWaitLocally));
+        }
+        Page page = read.tryRead(request, session.output());
+        if (page == null) {
+            return cancellation
+                    .awaitOperation(read.read(request, remainingNanos))
+                    .thenAccept(this::addPage);
+        }
+        addPage(page);
+        return LoopFuture.DONE;
     }
 
     private void addPage(Page page) {

@@ -2,12 +2,10 @@ package io.lockstep.gateway.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.lockstep.gateway.async.Futures;
-import io.lockstep.gateway.async.PageCallback;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.pgwire.PackedParameters;
 import io.lockstep.protocol.view.Page;
-import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,8 +21,7 @@ public final class ReadAhead {
     /** A client may bind a statement without executing it. Its result must not answer a much later request. */
     private static final long MAX_IDLE_NANOS = MILLISECONDS.toNanos(200);
 
-    private record PendingRead(
-            PageRead statement, Object[] parameters, FormatCodes formats, LoopFuture<Page> page, Cancellable request) {}
+    private record PendingRead(PageRead statement, byte[] parameters, FormatCodes formats, LoopFuture<Page> page) {}
 
     private final Session session;
     private final ArrayDeque<PendingRead> reads = new ArrayDeque<>();
@@ -39,12 +36,11 @@ public final class ReadAhead {
     }
 
     /** Starts a read, and returns false if it and those after it have to wait for their turn. */
-    public boolean startRead(PageRead statement, Object[] parameters, FormatCodes formats) {
-        LoopFuture<Page> page = new LoopFuture<>();
-        Cancellable request = statement.readAtCut(
-                session, parameters, formats, cut, new PageCallback(page::complete, Futures.failing(page)));
-        return request != null
-                && reads.add(new PendingRead(statement, parameters, formats, page, request))
+    public boolean startRead(PageRead statement, PackedParameters parameters, FormatCodes formats) {
+        LoopFuture<Page> page = parameters.isLarge() ? null : statement.readAtCut(session, parameters, formats, cut);
+        return page != null
+                && reads.add(new PendingRead(
+                        statement, Arrays.copyOf(parameters.bytes(), parameters.length()), formats, page))
                 && reads.size() < MAX_READ_COUNT;
     }
 
@@ -55,12 +51,14 @@ public final class ReadAhead {
 
     /** Returns the pending page for this execution, or else discards all reads and returns null. */
     @Nullable
-    LoopFuture<Page> takePage(PageRead statement, Object[] parameters, FormatCodes formats) {
+    LoopFuture<Page> takePage(PageRead statement, PackedParameters parameters, FormatCodes formats) {
         PendingRead next = reads.peekFirst();
         if (next != null
                 && next.statement.equals(statement)
                 && next.formats.equals(formats)
-                && Arrays.deepEquals(next.parameters, parameters)
+                && !parameters.isLarge()
+                && Arrays.equals(next.parameters, 0, next.parameters.length, parameters.bytes(), 0, parameters.length())
+                && !session.token().hasPositions()
                 && session.token().minimumCut() <= cut
                 && session.lane().loop().nowNanos() - lastProgressNanos < MAX_IDLE_NANOS) {
             isInUse = true;
@@ -72,7 +70,7 @@ public final class ReadAhead {
                             (_, _) -> lastProgressNanos = session.lane().loop().nowNanos());
         }
         isInUse = false;
-        reads.forEach(read -> read.request.cancel());
+        reads.forEach(read -> read.page.cancel());
         reads.clear();
         return null;
     }

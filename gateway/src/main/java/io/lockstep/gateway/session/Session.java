@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Streams;
 import io.lockstep.gateway.async.Cancellation;
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.settings.Setting;
 import io.lockstep.gateway.settings.Settings;
@@ -240,16 +241,21 @@ public final class Session {
 
     /** Waits, for at most {@code lockstep.wait_timeout}, until the latest cut satisfies {@code condition}. */
     public LoopFuture<Void> awaitCut(Predicate<Cut> condition, Function<Cut, String> describeLag) {
-        if (condition.test(lane.cluster().latestCut())) {
+        return awaitThresholds(
+                cut -> condition.test(cut) ? null : CutWaiters.Threshold.ofCut(cut.number() + 1),
+                settings().waitTimeoutNanos(),
+                describeLag);
+    }
+
+    /** Like {@link #awaitCut}, for a condition that need not be tested at every cut. */
+    LoopFuture<Void> awaitThresholds(
+            CutWaiters.Condition condition, long timeoutNanos, Function<Cut, String> describeLag) {
+        if (condition.findThreshold(lane.cluster().latestCut()) == null) {
             return LoopFuture.DONE;
         }
-        return cancellation.start(result -> {
-            long timeoutNanos = Math.max(
-                    settings().waitTimeoutNanos(),
-                    cancellation.isUninterruptible() ? UNINTERRUPTIBLE_WAIT_TIMEOUT_NANOS : 0);
-            lane.cutWaiters().add(condition, timeoutNanos, describeLag, result);
-            return Cancellable.NONE;
-        });
+        long minTimeoutNanos = cancellation.isUninterruptible() ? UNINTERRUPTIBLE_WAIT_TIMEOUT_NANOS : 0;
+        return cancellation.awaitOperation(
+                lane.cutWaiters().awaitCondition(condition, Math.max(timeoutNanos, minTimeoutNanos), describeLag));
     }
 
     public LoopFuture<Catalog> awaitCatalogAfter(long version) {

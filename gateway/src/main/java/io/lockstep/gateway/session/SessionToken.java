@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import static io.lockstep.gateway.transaction.TransactionContext.NO_SHARD;
 
 import io.lockstep.gateway.async.Futures;
+import io.lockstep.gateway.lane.CutWaiters;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.token.Token;
@@ -13,6 +14,7 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** A session's token, and the waits that keep its reads and writes from preceding what it has seen. */
 public final class SessionToken {
@@ -21,6 +23,7 @@ public final class SessionToken {
     private final Lane lane;
     private final ClusterView cluster;
     private final Token token = new Token();
+    private final Token.Coverage coverage = this::findFirstCoveringCut;
     private long lastReadCut = Token.NO_CUT;
     private int lastCommitShardId;
     private long lastCommitIndex;
@@ -66,6 +69,29 @@ public final class SessionToken {
                 .thenCompose(_ -> awaitPositions(NO_SHARD));
     }
 
+    /**
+     * Returns the lowest cut that can cover the token. That is {@link #minimumCut} unless {@link #hasPositions} afterwards,
+     * in which case it is a cut that this node had not received.
+     */
+    public long findEarliestCoveringCut() {
+        if (token.positionCount() == 0) {
+            return token.cut();
+        }
+        long nextCut = cluster.latestCut().number() + 1;
+        token.compact(coverage);
+        return token.positionCount() == 0 ? token.cut() : Math.max(token.cut(), nextCut);
+    }
+
+    /** Returns whether the token has log positions that {@link #minimumCut} may not cover. */
+    public boolean hasPositions() {
+        return token.positionCount() > 0;
+    }
+
+    /** Waits, for at most {@code timeoutNanos}, until a cut covers the token. */
+    public LoopFuture<Void> awaitCoverageWithin(long timeoutNanos) {
+        return awaitPositions(NO_SHARD, timeoutNanos);
+    }
+
     /** Waits until a cut covers writes that have committed. Never fails, since an error would deny the commit. */
     public LoopFuture<Void> awaitVisibility() {
         return Futures.call(() -> awaitPositions(NO_SHARD)).exceptionally(failure -> {
@@ -98,8 +124,9 @@ public final class SessionToken {
 
     public LoopFuture<Void> awaitNode() {
         long cutNumber = token.cut();
-        return session.awaitCut(
-                cut -> cut.number() >= cutNumber,
+        return session.awaitThresholds(
+                cut -> cut.number() >= cutNumber ? null : CutWaiters.Threshold.ofCut(cutNumber),
+                session.settings().waitTimeoutNanos(),
                 cut -> "node %d is at cut %d, but the session has seen cut %d"
                         .formatted(lane.runtime().nodeId(), cut.number(), cutNumber));
     }
@@ -144,16 +171,25 @@ public final class SessionToken {
     }
 
     private LoopFuture<Void> awaitPositions(int exemptShardId) {
+        return awaitPositions(exemptShardId, session.settings().waitTimeoutNanos());
+    }
+
+    private LoopFuture<Void> awaitPositions(int exemptShardId, long timeoutNanos) {
         if (token.positionCount() == 0) {
             return LoopFuture.DONE;
         }
         if (findUncoveredPosition(cluster.latestCut(), exemptShardId) < 0) {
-            token.compact(this::findFirstCoveringCut);
+            token.compact(coverage);
             return LoopFuture.DONE;
         }
-        return session.awaitCut(
-                        cut -> findUncoveredPosition(cut, exemptShardId) < 0, cut -> describeLag(cut, exemptShardId))
-                .thenRun(() -> token.compact(this::findFirstCoveringCut));
+        return session.awaitThresholds(
+                        cut -> findThreshold(cut, exemptShardId), timeoutNanos, cut -> describeLag(cut, exemptShardId))
+                .thenRun(() -> token.compact(coverage));
+    }
+
+    private CutWaiters.@Nullable Threshold findThreshold(Cut cut, int exemptShardId) {
+        int position = findUncoveredPosition(cut, exemptShardId);
+        return position < 0 ? null : new CutWaiters.Threshold(token.getShardId(position), token.getLogIndex(position));
     }
 
     private int findUncoveredPosition(Cut cut, int exemptShardId) {

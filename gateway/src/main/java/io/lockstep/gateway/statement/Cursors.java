@@ -34,15 +34,17 @@ final class Cursors {
         WritePlan.Lock lock =
                 requireNonNull(CompiledStatement.findQuery(statement.command())).lock();
         if (lock == null) {
-            return statement.getQuery().open(session, portal.parameters());
+            return statement.getQuery().open(session, portal.parameters().decode());
         }
-        return new StatementContext(session, portal.parameters())
+        return new StatementContext(session, portal.parameters().decode())
                 .evaluateShardKey(ExpressionCompiler.compile(lock.shardKey()))
                 .thenCompose(key -> {
                     if (!key.equals(NULL_KEY)) {
                         session.transaction().enqueue(key, null);
                     }
-                    return statement.getQuery().open(session, portal.parameters());
+                    return statement
+                            .getQuery()
+                            .open(session, portal.parameters().decode());
                 });
     }
 
@@ -63,7 +65,7 @@ final class Cursors {
                 declaration
                         .statement()
                         .withColumns(requireNonNull(command.query().columns())),
-                declaration.parameters(),
+                declaration.parameters().decode(),
                 FormatCodes.TEXT);
         if (command.isHoldable()) {
             cursor.markHoldable();

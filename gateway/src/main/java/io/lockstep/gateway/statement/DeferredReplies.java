@@ -3,6 +3,7 @@ package io.lockstep.gateway.statement;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.write.WriteOutcome;
+import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.OutputBuffer;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.runtime.async.LoopFuture;
@@ -27,7 +28,13 @@ final class DeferredReplies {
     private static final int MAX_DEFERRED_BYTES = 1 << 20;
     private static final int BYTES_PER_REPLY = 256;
 
-    private record Reply(int outputOffset, Portal portal, String command, WriteOutcome outcome) {}
+    private record Reply(
+            int outputOffset,
+            PreparedStatement statement,
+            FormatCodes formats,
+            boolean isUndescribed,
+            String command,
+            WriteOutcome outcome) {}
 
     private record UndoAction(int replyIndex, Runnable action) {}
 
@@ -56,7 +63,8 @@ final class DeferredReplies {
     }
 
     void add(Portal portal, String command, WriteOutcome outcome) {
-        replies.add(new Reply(output.defer(), portal, command, outcome));
+        replies.add(new Reply(
+                output.defer(), portal.statement(), portal.formats(), portal.isUndescribed(), command, outcome));
         hasReturnedRows |= portal.statement().returnsRows();
         // The queued write keeps its parameters after the portal is closed, unless it is sent at once.
         long byteCount = BYTES_PER_REPLY + portal.parameterBytes();
@@ -136,10 +144,11 @@ final class DeferredReplies {
     }
 
     private Supplier<ByteWriter> createRowsEncoder(Reply reply) {
-        BiConsumer<ByteWriter, Object[]> encoder = reply.portal.createRowEncoder(session);
+        BiConsumer<ByteWriter, Object[]> encoder = reply.statement.createRowEncoder(
+                reply.formats, session.settings().timeZone());
         return () -> {
             ByteWriter messages = new ByteWriter();
-            if (reply.portal.statement().returnsRows()) {
+            if (reply.statement.returnsRows()) {
                 List<Object[]> rows = reply.outcome.decodeReturnedRows();
                 // Growth by doubling would need up to three times the size of a large result.
                 var _ = messages.reserve(Math.toIntExact(reply.outcome.sumReturnedBytes() * 17 / 16));
@@ -154,28 +163,29 @@ final class DeferredReplies {
 
     /** {@code rows} has the DataRow messages of each reply, unless none returns rows. */
     private void writeReplies(int replyCount, List<ByteWriter> rows) {
-        byte[] deferred = output.takeDeferred();
+        ByteWriter deferred = output.takeDeferred();
         ByteWriter out = output.writer();
         int index = 0;
         try {
             for (; index < replyCount; index++) {
                 Reply reply = replies.get(index);
-                if (reply.portal.statement().returnsRows()) {
-                    if (reply.portal.isUndescribed()) {
-                        reply.portal.statement().describeResult(out, reply.portal.formats());
+                if (reply.statement.returnsRows()) {
+                    if (reply.isUndescribed) {
+                        reply.statement.describeResult(out, reply.formats);
                     }
                     output.appendMessages(
                             rows.get(index).array(), rows.get(index).size());
                     out = output.writer();
                 }
                 CommandTags.writeCompletion(out, reply.command, reply.outcome.countRows());
-                int endOffset = index + 1 < replies.size() ? replies.get(index + 1).outputOffset : deferred.length;
-                out.writeBytes(deferred, reply.outputOffset, endOffset - reply.outputOffset);
+                int endOffset = index + 1 < replies.size() ? replies.get(index + 1).outputOffset : deferred.size();
+                out.writeBytes(deferred.array(), reply.outputOffset, endOffset - reply.outputOffset);
             }
         } finally {
             while (!undoActions.isEmpty() && undoActions.getLast().replyIndex >= index) {
                 undoActions.removeLast().action.run();
             }
+            output.releaseDeferred(deferred);
             undoActions.clear();
             replies.clear();
             session.connection().memory().release(reservedBytes);

@@ -85,6 +85,11 @@ public final class ParsedStatement {
                 : null;
     }
 
+    /** Returns whether {@code statement} is the cached compilation, and so depends on no transaction's schema or clock. */
+    boolean isSharedCompilation(CompiledStatement statement) {
+        return statement.equals(compiled);
+    }
+
     /** Binds this statement to {@code catalog} and the session's time zone. */
     LoopFuture<CompiledStatement> compile(Session session, Catalog catalog) {
         CompiledStatement cached = findCompiled(session, catalog);

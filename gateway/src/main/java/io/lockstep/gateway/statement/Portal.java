@@ -1,21 +1,26 @@
 package io.lockstep.gateway.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.gateway.session.Session;
-import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.BindMessage;
 import io.lockstep.pgwire.FormatCodes;
+import io.lockstep.pgwire.PackedParameters;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.sql.type.Values;
 import java.time.ZoneId;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A statement with its parameter values and, once it has started, the rows that it has yet to send. */
+/**
+ * A statement with its parameter values and, once it has started, the rows that it has yet to send. A session binds the same
+ * instance again for each unnamed portal, so nothing may keep one after it is closed.
+ */
 public final class Portal {
-    private final PreparedStatement statement;
-    private final Object[] parameters;
-    private final FormatCodes formats;
-    private final long parameterBytes;
+
+    private final PackedParameters parameters;
+    private @Nullable PreparedStatement statement;
+    private FormatCodes formats = FormatCodes.TEXT;
+    private long parameterBytes;
     private boolean hasStarted;
     private boolean isHoldable;
     private boolean isUndescribed;
@@ -23,29 +28,46 @@ public final class Portal {
 
     public Portal(PreparedStatement statement, Object[] parameters, FormatCodes formats) {
         this.statement = statement;
-        this.parameters = parameters;
+        this.parameters = PackedParameters.of(parameters);
         this.formats = formats;
-        this.parameterBytes = Values.estimateRowBytes(parameters);
+        prepareParameters();
     }
 
-    /** Decodes {@code message}. It charges the work meter, and may run off the loop. */
-    public static Portal bind(PreparedStatement statement, BindMessage message, ZoneId timeZone) {
-        Object[] parameters = message.readParameters(statement.parameterTypes(), timeZone);
-        return new Portal(
-                statement,
-                parameters,
-                message.readResultFormats(statement.columns().size()));
+    /** Creates a portal for {@link #bind}. */
+    Portal() {
+        this.parameters = new PackedParameters();
+    }
+
+    /** Decodes {@code message} into this portal. It charges the work meter, and may run off the loop. */
+    Portal bind(PreparedStatement target, BindMessage message, ZoneId timeZone, FormatCodes previousFormats) {
+        statement = target;
+        hasStarted = false;
+        isUndescribed = false;
+        isHoldable = false;
+        cursor = null;
+        message.readParameters(target.parameterTypes(), timeZone, parameters);
+        formats = message.readResultFormats(target.columns().size(), previousFormats);
+        prepareParameters();
+        return this;
+    }
+
+    /** Large parameters of a write are packed here, since that would otherwise happen on the loop. */
+    private void prepareParameters() {
+        if (statement().isWrite()) {
+            parameters.pack();
+        }
+        parameterBytes = parameters.estimateBytes();
     }
 
     public PreparedStatement statement() {
-        return statement;
+        return requireNonNull(statement, "the portal is closed");
     }
 
     public FormatCodes formats() {
         return formats;
     }
 
-    public Object[] parameters() {
+    public PackedParameters parameters() {
         return parameters;
     }
 
@@ -56,6 +78,13 @@ public final class Portal {
 
     long parameterBytes() {
         return parameterBytes;
+    }
+
+    /** Drops everything that this closed portal refers to. */
+    void clear() {
+        statement = null;
+        cursor = null;
+        parameters.clear();
     }
 
     boolean hasStarted() {
@@ -88,8 +117,7 @@ public final class Portal {
     }
 
     BiConsumer<ByteWriter, Object[]> createRowEncoder(Session session) {
-        ZoneId timeZone = session.settings().timeZone();
-        return (output, row) -> BackendMessages.writeDataRow(output, row, statement.columns(), formats, timeZone);
+        return statement().createRowEncoder(formats, session.settings().timeZone());
     }
 
     void close() {

@@ -13,19 +13,24 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A statement as one client has prepared it. Its parameter and result types stay fixed across schema changes. */
 public final class PreparedStatement {
     private final ParsedStatement parsed;
     private final @Nullable List<ResultColumn> columns;
+    private final boolean isWrite;
     private CompiledStatement compiled;
+    private FormatCodes lastFormats = FormatCodes.TEXT;
 
     PreparedStatement(ParsedStatement parsed, CompiledStatement compiled, @Nullable List<ResultColumn> columns) {
         this.parsed = parsed;
         this.compiled = compiled;
         this.columns = columns;
+        this.isWrite = compiled.command() instanceof Command.Write;
     }
 
     public List<SqlType> parameterTypes() {
@@ -65,6 +70,23 @@ public final class PreparedStatement {
                         || command instanceof SessionCommand.RollbackToSavepoint)) {
             throw new SqlException(Transaction.FAILED);
         }
+    }
+
+    boolean isWrite() {
+        return isWrite;
+    }
+
+    /** Returns the result formats of the last Bind, which the next one usually repeats. */
+    FormatCodes getLastFormats() {
+        return lastFormats;
+    }
+
+    void setLastFormats(FormatCodes formats) {
+        lastFormats = formats;
+    }
+
+    BiConsumer<ByteWriter, Object[]> createRowEncoder(FormatCodes formats, ZoneId timeZone) {
+        return (output, row) -> BackendMessages.writeDataRow(output, row, columns(), formats, timeZone);
     }
 
     ParsedStatement parsed() {

@@ -3,8 +3,6 @@ package io.lockstep.gateway.statement;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.GatewayMetrics;
 import io.lockstep.gateway.query.Explainer;
-import io.lockstep.gateway.query.PageRead;
-import io.lockstep.gateway.query.ReadAhead;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.SchemaChanges;
 import io.lockstep.gateway.session.Session;
@@ -13,7 +11,6 @@ import io.lockstep.gateway.write.CopyIn;
 import io.lockstep.gateway.write.WriteOutcome;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -30,6 +27,7 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,16 +40,20 @@ public final class StatementExecutor {
 
     private final Session session;
     private final Transaction transaction;
+    private final LazyTransaction lazyTransaction;
     private final StatementRegistry registry;
+    private final PageReadExecutor pageReads;
     private final DeferredReplies replies;
     private @Nullable Command previousCommand;
-    private @Nullable ReadAhead readAhead;
+
     private @Nullable Long firstCutExpiryNanos;
 
     public StatementExecutor(Session session, StatementRegistry registry) {
         this.session = session;
         this.transaction = session.transaction();
+        this.lazyTransaction = registry.transaction();
         this.registry = registry;
+        this.pageReads = new PageReadExecutor(session, registry);
         this.replies = new DeferredReplies(session);
     }
 
@@ -61,20 +63,29 @@ public final class StatementExecutor {
         Command command = portal.statement().compiled().command();
         portal.statement().checkTransactionState(session);
         if (portal.hasStarted()) {
+            lazyTransaction.start();
             return flushWrites().thenCompose(_ -> sendRows(portal, rowLimit));
         }
         // Never BEGIN or SET: statements that are pipelined behind those would run with the wrong meaning.
         if (session.connection().isOverloaded()
-                && !transaction.hasAccessedRows()
+                && !lazyTransaction.hasAccessedRows()
                 && portal.statement().compiled().accessesRows()) {
             throw new SqlException(OVERLOADED);
         }
         portal.markStarted();
         firstCutExpiryNanos = null;
+        CompiledStatement pageQuery = lazyTransaction.isStarted() || rowLimit != ResultCursor.ALL_ROWS
+                ? null
+                : pageReads.findStandaloneQuery(portal.statement());
+        if (pageQuery != null) {
+            previousCommand = pageQuery.command();
+            long progress = session.progress();
+            return retryIfStale(pageReads.execute(pageQuery, portal), progress, pageQuery, portal, rowLimit);
+        }
         boolean joinsQueuedWrites = command instanceof Command.Write || command instanceof SessionCommand.Commit;
         return replies.isEmpty() || joinsQueuedWrites
-                ? start(portal, rowLimit)
-                : flushWrites().thenCompose(_ -> start(portal, rowLimit));
+                ? bindToCatalog(portal, rowLimit)
+                : flushWrites().thenCompose(_ -> bindToCatalog(portal, rowLimit));
     }
 
     /** Runs a statement of the simple protocol, where a write describes its result only if it succeeds. */
@@ -100,9 +111,21 @@ public final class StatementExecutor {
 
     /** Ends a request: commits an implicit transaction, or brings a block up to date. */
     public LoopFuture<Void> sync() {
+        if (!lazyTransaction.isStarted()) {
+            registry.closePortals(false);
+            return LoopFuture.DONE;
+        }
         return session.coordinator().isInBlock()
                 ? flushWrites()
                 : replies.writeAfter(session.coordinator().commit(), true);
+    }
+
+    /** Records that the request is answered, and returns the transaction status for ReadyForQuery. */
+    public char finishRequest() {
+        registry.clearReusablePortal();
+        lazyTransaction.finishRequest(
+                lazyTransaction.isStarted() && session.coordinator().isInBlock());
+        return !lazyTransaction.isStarted() ? 'I' : session.coordinator().isFailed() ? 'E' : 'T';
     }
 
     /** Runs {@code action} if a write before the current message turns out to have failed. */
@@ -111,7 +134,8 @@ public final class StatementExecutor {
     }
 
     /** Binds the statement to the schema that it has to run under. */
-    private LoopFuture<Void> start(Portal portal, long rowLimit) {
+    private LoopFuture<Void> bindToCatalog(Portal portal, long rowLimit) {
+        lazyTransaction.start();
         Catalog catalog = transaction.getCatalog();
         CompiledStatement cached = portal.statement().findCompiled(session, catalog);
         return cached != null
@@ -124,7 +148,7 @@ public final class StatementExecutor {
     private LoopFuture<Void> startCompiled(CompiledStatement statement, Portal portal, long rowLimit) {
         session.checkAccess(statement.requiredPrivilege(), statement.bound().tag());
         if (!session.schema().hasUnpublishedChanges() || !statement.accessesRows()) {
-            return run(statement, portal, rowLimit);
+            return runWithRetry(statement, portal, rowLimit);
         }
         Catalog published = session.lane().cluster().metadata().catalog();
         SchemaChanges changes = session.schema().getChanges();
@@ -133,21 +157,28 @@ public final class StatementExecutor {
                         && statement.accessesSameRelationsIn(published)
                 ? portal.statement()
                         .recompile(session, published)
-                        .thenCompose(rebound -> run(rebound, portal, rowLimit))
-                : changes.publishEarly().thenCompose(_ -> start(portal, rowLimit));
+                        .thenCompose(rebound -> runWithRetry(rebound, portal, rowLimit))
+                : changes.publishEarly().thenCompose(_ -> bindToCatalog(portal, rowLimit));
     }
 
-    /** Runs the statement, and starts it again if its plan is stale or its cut expires before it has had any effect. */
-    private LoopFuture<Void> run(CompiledStatement statement, Portal portal, long rowLimit) {
+    private LoopFuture<Void> runWithRetry(CompiledStatement statement, Portal portal, long rowLimit) {
         if (!statement.catalog().tableLocks().isEmpty()
                 || session.schema().provisionalChanges().isActive()) {
             TableLock conflict = checkTableLocks(statement);
             if (conflict != null) {
-                return session.schema().tableLocks().awaitRelease(conflict).thenCompose(_ -> start(portal, rowLimit));
+                return session.schema()
+                        .tableLocks()
+                        .awaitRelease(conflict)
+                        .thenCompose(_ -> bindToCatalog(portal, rowLimit));
             }
         }
         long progress = session.progress();
-        LoopFuture<Void> outcome = dispatch(statement, portal, rowLimit);
+        return retryIfStale(dispatchCommand(statement, portal, rowLimit), progress, statement, portal, rowLimit);
+    }
+
+    /** Starts the statement again if its plan is stale or its cut expires while the session is still at {@code progress}. */
+    private LoopFuture<Void> retryIfStale(
+            LoopFuture<Void> outcome, long progress, CompiledStatement statement, Portal portal, long rowLimit) {
         if (outcome.hasSucceeded()) {
             return outcome;
         }
@@ -161,7 +192,7 @@ public final class StatementExecutor {
                                                 .version()
                                         > statement.catalog().version(),
                                 _ -> Futures.toSqlError(failure).message())
-                        .thenCompose(_ -> start(portal, rowLimit));
+                        .thenCompose(_ -> bindToCatalog(portal, rowLimit));
             }
             boolean isStale = Futures.isError(failure, ShardResult.STALE_PLAN);
             if (session.progress() != progress || !(isStale || canRetryAtNewerCut(statement, failure))) {
@@ -170,7 +201,7 @@ public final class StatementExecutor {
             portal.close();
             LoopFuture<?> readiness =
                     isStale ? session.awaitCatalogAfter(statement.catalog().version()) : advancePastExpiredCut();
-            return readiness.thenCompose(_ -> start(portal, rowLimit));
+            return readiness.thenCompose(_ -> bindToCatalog(portal, rowLimit));
         });
     }
 
@@ -215,18 +246,14 @@ public final class StatementExecutor {
                         .addCut(session.lane().cluster().latestCut().number()));
     }
 
-    private LoopFuture<Void> dispatch(CompiledStatement statement, Portal portal, long rowLimit) {
+    private LoopFuture<Void> dispatchCommand(CompiledStatement statement, Portal portal, long rowLimit) {
         String tag = statement.bound().tag();
         if (!(statement.command() instanceof SessionCommand)) {
             previousCommand = statement.command();
         }
         return switch (statement.command()) {
             case Command.Query _ -> executeQuery(statement, portal, rowLimit);
-            case Command.Write _ ->
-                statement
-                        .getWrite()
-                        .execute(session, portal.parameters())
-                        .thenCompose(outcome -> finishWrite(portal, tag, outcome, rowLimit));
+            case Command.Write _ -> executeWrite(statement, portal, rowLimit);
             case SessionCommand.Commit _ -> commit();
             case SessionCommand.Show show ->
                 sendResult(portal, tag, rowLimit, SessionCommands.show(session, show.name(), previousCommand));
@@ -248,7 +275,7 @@ public final class StatementExecutor {
                         rowLimit,
                         LoopFuture.completedFuture(RowSource.of(Explainer.explain(session, explain.statement()))));
             case Command.Execute execute ->
-                bindArguments(execute, portal).thenCompose(target -> start(target, ResultCursor.ALL_ROWS));
+                bindArguments(execute, portal).thenCompose(target -> bindToCatalog(target, ResultCursor.ALL_ROWS));
             case Command.Subscribe subscribe -> Cursors.subscribe(session, portal, statement.catalog(), subscribe);
             case Command.Ddl ddl -> completeWithTag(tag, AdminCommands.changeSchema(session, statement.catalog(), ddl));
             case Command.RefreshView refresh ->
@@ -264,50 +291,23 @@ public final class StatementExecutor {
             BackendMessages.writeEmptyQueryResponse(session.output());
             return LoopFuture.DONE;
         }
-        EventLoop loop = session.lane().loop();
+        if (rowLimit == ResultCursor.ALL_ROWS && pageReads.canExecute(statement)) {
+            return pageReads.execute(statement, portal);
+        }
         GatewayMetrics.OperationMeter meter =
                 session.lane().resources().metrics().reads();
-        long startNanos = meter.start(loop);
-        PageRead pageRead = rowLimit == ResultCursor.ALL_ROWS ? statement.pageRead() : null;
-        LoopFuture<Void> outcome = pageRead == null
-                ? null
-                : pageRead.tryExecute(session, portal.parameters(), portal.formats(), readAhead);
-        if (outcome != null
-                && !outcome.isDone()
-                && pageRead != null
-                && pageRead.isForwarded()
-                && (readAhead == null || !readAhead.isInUse())) {
-            outcome = outcome.thenRun(this::startReadAhead);
-        }
-        if (outcome == null) {
-            outcome = sendResult(
-                    portal, statement.bound().tag(), rowLimit, Cursors.openQuery(session, statement, portal));
-        }
-        if (!outcome.hasSucceeded()) {
-            return outcome.thenRun(() -> meter.finish(loop, startNanos));
-        }
-        meter.finish(loop, startNanos);
-        return outcome;
+        long startNanos = meter.start(session.lane().loop());
+        return sendResult(portal, statement.bound().tag(), rowLimit, Cursors.openQuery(session, statement, portal))
+                .thenRun(() -> meter.finish(session.lane().loop(), startNanos));
     }
 
-    /** Starts the pipelined page reads that follow a forwarded one, at the cut that it has just returned. */
-    private void startReadAhead() {
-        if (session.coordinator().isInBlock() || session.settings().readsLatest()) {
-            return;
-        }
-        ReadAhead reads = new ReadAhead(session);
-        session.connection().peekBinds(message -> {
-            PreparedStatement next = registry.getStatement(message.statementName());
-            CompiledStatement compiled = next.findCompiled(session, transaction.getCatalog());
-            PageRead pageRead = compiled == null ? null : compiled.pageRead();
-            return pageRead != null
-                    && reads.startRead(
-                            pageRead,
-                            message.readParameters(
-                                    next.parameterTypes(), session.settings().timeZone()),
-                            message.readResultFormats(next.columns().size()));
-        });
-        readAhead = reads;
+    private LoopFuture<Void> executeWrite(CompiledStatement statement, Portal portal, long rowLimit) {
+        String tag = statement.bound().tag();
+        LoopFuture<WriteOutcome> queued =
+                statement.getWrite().execute(session, portal.parameters().decode());
+        return queued.hasSucceeded()
+                ? finishWrite(portal, tag, queued.resultNow(), rowLimit)
+                : queued.thenCompose(outcome -> finishWrite(portal, tag, outcome, rowLimit));
     }
 
     private LoopFuture<Void> finishWrite(Portal portal, String tag, WriteOutcome outcome, long rowLimit) {
@@ -374,16 +374,16 @@ public final class StatementExecutor {
         if (target.compiled().command() instanceof Command.Execute) {
             throw SqlException.unsupported("EXECUTE of an EXECUTE statement");
         }
-        StatementContext context = new StatementContext(session, caller.parameters());
+        StatementContext context =
+                new StatementContext(session, caller.parameters().decode());
         ExpressionFactory factory = new ExpressionFactory(context, (_, _) -> {});
         return context.runRestartable(() -> context.evaluate(() -> {
             List<Expression> arguments = IntStream.range(0, types.size())
                     .mapToObj(i -> factory.coerce(execute.arguments().get(i), types.get(i), CastContext.ASSIGNMENT))
                     .toList();
-            return new Portal(
-                    target,
-                    Evaluator.evaluateAll(ExpressionCompiler.compileAll(arguments), new Object[0], context),
-                    caller.formats());
+            Object[] values = Evaluator.evaluateAll(ExpressionCompiler.compileAll(arguments), new Object[0], context);
+            ValueCosts.chargeRow(values);
+            return new Portal(target, values, caller.formats());
         }));
     }
 }

@@ -4,15 +4,21 @@ import com.google.common.collect.Maps;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.pgwire.BindMessage;
+import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.work.WorkInterruption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
+import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.Values;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,10 +37,12 @@ public final class StatementRegistry {
     private final Session session;
     private final StatementCache cache;
     private final SessionMemory memory;
+    private final LazyTransaction transaction;
     private final Map<String, PreparedStatement> statements = new HashMap<>();
     private final Map<String, Portal> portals = new LinkedHashMap<>();
     private @Nullable PreparedStatement unnamedStatement;
     private @Nullable Portal unnamedPortal;
+    private @Nullable Portal reusablePortal;
     private boolean isUnnamedStatementCounted;
     private boolean isUnnamedPortalCounted;
     private long textLength;
@@ -43,7 +51,12 @@ public final class StatementRegistry {
         this.session = session;
         this.cache = cache;
         this.memory = session.connection().memory();
+        this.transaction = new LazyTransaction(session.transaction());
         session.transaction().setFinishListener(() -> closePortals(false));
+    }
+
+    LazyTransaction transaction() {
+        return transaction;
     }
 
     /** Parses {@code sql}. It charges the work meter, and may run off the loop. */
@@ -76,8 +89,12 @@ public final class StatementRegistry {
     }
 
     public LoopFuture<PreparedStatement> prepare(ParsedStatement parsed) {
-        LoopFuture<CompiledStatement> compiled =
-                parsed.compile(session, session.transaction().getCatalog());
+        Catalog catalog = session.transaction().getCatalog();
+        if (parsed.findCompiled(session, catalog) == null) {
+            // Compilation fixes the transaction's timestamp.
+            transaction.start();
+        }
+        LoopFuture<CompiledStatement> compiled = parsed.compile(session, catalog);
         if (session.coordinator().isFailed()) {
             compiled =
                     compiled.exceptionallyCompose(_ -> LoopFuture.failedFuture(new SqlException(Transaction.FAILED)));
@@ -149,6 +166,45 @@ public final class StatementRegistry {
         }
     }
 
+    /** Creates the portal of {@code message}, off the loop if its parameters are costly. */
+    public LoopFuture<Void> bindPortal(BindMessage message) {
+        PreparedStatement statement = getStatement(message.statementName());
+        ZoneId timeZone = session.settings().timeZone();
+        Portal portal = message.portalName().isEmpty() ? recycleUnnamedPortal() : new Portal();
+        if (tryBindWithinBudget(portal, statement, message, timeZone)) {
+            statement.setLastFormats(portal.formats());
+            addPortal(message.portalName(), portal);
+            return LoopFuture.DONE;
+        }
+        BindMessage detached = message.detach();
+        memory.reserve(detached.valueBytes(), "parameters");
+        return SessionWork.computeOffLoop(
+                        session, () -> new Portal().bind(statement, detached, timeZone, FormatCodes.TEXT))
+                .whenComplete((_, _) -> memory.release(detached.valueBytes()))
+                .thenAccept(bound -> addPortal(detached.portalName(), bound));
+    }
+
+    private Portal recycleUnnamedPortal() {
+        closePortal("");
+        Portal portal = reusablePortal == null ? new Portal() : reusablePortal;
+        reusablePortal = null;
+        return portal;
+    }
+
+    private static boolean tryBindWithinBudget(
+            Portal portal, PreparedStatement statement, BindMessage message, ZoneId timeZone) {
+        WorkMeter meter = WorkMeter.getCurrent();
+        long previousLimit = meter.startBudget();
+        try {
+            portal.bind(statement, message, timeZone, statement.getLastFormats());
+            return true;
+        } catch (WorkInterruption _) {
+            return false;
+        } finally {
+            meter.endBudget(previousLimit);
+        }
+    }
+
     public void addPortal(String name, Portal portal) {
         portal.statement().checkTransactionState(session);
         if (name.isEmpty()) {
@@ -186,6 +242,9 @@ public final class StatementRegistry {
             if (!name.isEmpty() || isUnnamedPortalCounted) {
                 portal.statement().parsed().release();
             }
+            if (name.isEmpty()) {
+                reusablePortal = portal;
+            }
         }
     }
 
@@ -195,6 +254,13 @@ public final class StatementRegistry {
             List.copyOf(Maps.filterValues(portals, portal -> includesHoldable || !portal.isHoldable())
                             .keySet())
                     .forEach(this::closePortal);
+        }
+    }
+
+    /** Call it between requests: a statement that closes its own portal, as COMMIT does, still uses it. */
+    void clearReusablePortal() {
+        if (reusablePortal != null) {
+            reusablePortal.clear();
         }
     }
 

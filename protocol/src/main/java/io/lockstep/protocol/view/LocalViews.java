@@ -1,5 +1,6 @@
 package io.lockstep.protocol.view;
 
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -18,5 +19,10 @@ public interface LocalViews {
         /** See {@link PreparedRead#tryRead} and {@link ViewMessage.Read}. */
         @Nullable
         Page tryRead(ReadRequest request, boolean acceptsLag, ByteWriter output);
+
+        /** See {@link PreparedRead#awaitLocalCut}. */
+        default @Nullable LoopFuture<Boolean> awaitCut(ReadRequest request, boolean acceptsLag, long timeoutNanos) {
+            return null;
+        }
     }
 }

@@ -40,4 +40,9 @@ public record ReadRequest(
     public static ReadRequest ofPartition(int partition, long cut) {
         return new ReadRequest(partition, new byte[0], null, false, 0, NO_LIMIT, cut, true);
     }
+
+    /** Returns a request for the same rows at {@code minimumCut} or later. */
+    public ReadRequest withMinimumCut(long minimumCut) {
+        return new ReadRequest(partition, from, to, isReverse, offset, limit, minimumCut, false, context);
+    }
 }

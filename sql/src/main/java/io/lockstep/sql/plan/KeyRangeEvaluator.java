@@ -5,6 +5,7 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.type.ValueCosts;
@@ -27,16 +28,14 @@ public final class KeyRangeEvaluator {
 
     private final AccessPath path;
     private final Evaluator[] prefixValues;
-    private final Evaluator[] startValues;
-    private final Evaluator[] endValues;
+    private final BoundEncoder<EvaluationContext> startEncoder;
+    private final BoundEncoder<EvaluationContext> endEncoder;
 
     public KeyRangeEvaluator(AccessPath path) {
         this.path = path;
         prefixValues = ExpressionCompiler.compileAll(Lists.transform(path.prefix(), AccessPath.KeyValue::value));
-        startValues = ExpressionCompiler.compileAll(
-                path.start() == null ? List.of() : path.start().values());
-        endValues = ExpressionCompiler.compileAll(
-                path.end() == null ? List.of() : path.end().values());
+        startEncoder = new BoundEncoder<>(path, true, KeyRangeEvaluator::compileBound);
+        endEncoder = new BoundEncoder<>(path, false, KeyRangeEvaluator::compileBound);
     }
 
     /** Returns disjoint, non-empty ranges in the order in which to read them. A null key value selects nothing. */
@@ -76,12 +75,8 @@ public final class KeyRangeEvaluator {
 
     private void addRange(
             byte[] prefix, @Nullable Object partitionKey, EvaluationContext context, List<KeyRange> ranges) {
-        byte[] start = path.start() == null
-                ? encodeOpenBound(prefix, true)
-                : encodeBound(prefix, startValues, path.start().isInclusive(), true, context);
-        byte[] end = path.end() == null
-                ? encodeOpenBound(prefix, false)
-                : encodeBound(prefix, endValues, path.end().isInclusive(), false, context);
+        byte[] start = encodeBound(startEncoder, prefix, context);
+        byte[] end = encodeBound(endEncoder, prefix, context);
         if (start != null && end != null && Arrays.compareUnsigned(start, end) < 0) {
             if (ranges.size() == MAX_RANGE_COUNT) {
                 throw new SqlException(
@@ -92,40 +87,35 @@ public final class KeyRangeEvaluator {
         }
     }
 
-    /** Encodes a side without a bound. A bound on the other side excludes the nulls of the bounded column. */
-    private byte[] encodeOpenBound(byte[] prefix, boolean isStart) {
-        int keyIndex = prefixValues.length;
-        if ((path.start() != null || path.end() != null)
-                && path.keys().get(keyIndex).nullsFirst() == isStart) {
-            byte[] nullKey = appendValue(prefix, keyIndex, null);
-            return isStart ? KeyCodec.prefixEnd(nullKey) : nullKey;
-        }
-        if (isStart) {
-            return prefix;
-        }
-        return prefix.length == 0 ? KeyRange.ALL.end() : KeyCodec.prefixEnd(prefix);
+    private static BoundEncoder.ValueWriter<EvaluationContext> compileBound(List<Expression> expressions) {
+        Evaluator[] evaluators = ExpressionCompiler.compileAll(expressions);
+        return (index, column, context, key) -> {
+            Object value = evaluators[index].evaluate(NO_ROW, context);
+            if (value != null) {
+                ValueCosts.chargeValue(value, KEY_COPY_COUNT);
+                KeyCodec.writeValue(key, value, column.descending(), column.nullsFirst());
+            }
+            return value != null;
+        };
     }
 
-    private byte @Nullable [] encodeBound(
-            byte[] prefix, Evaluator[] values, boolean isInclusive, boolean isStart, EvaluationContext context) {
-        byte[] key = prefix;
-        for (int i = 0; i < values.length; i++) {
-            Object value = values[i].evaluate(NO_ROW, context);
-            if (value == null) {
-                // Only rows that an earlier column already decides can match.
-                return i == 0 ? null : isStart ? KeyCodec.prefixEnd(key) : key;
-            }
-            key = appendValue(key, prefixValues.length + i, value);
-        }
-        return isInclusive == isStart ? key : KeyCodec.prefixEnd(key);
+    private static byte @Nullable [] encodeBound(
+            BoundEncoder<EvaluationContext> encoder, byte[] prefix, EvaluationContext context) {
+        ByteWriter key = startKey(prefix);
+        return encoder.tryEncode(context, key) ? key.toByteArray() : null;
+    }
+
+    private static ByteWriter startKey(byte[] prefix) {
+        ValueCosts.chargeValue(prefix, KEY_COPY_COUNT);
+        ByteWriter key = new ByteWriter(prefix.length + 16);
+        key.writeBytes(prefix);
+        return key;
     }
 
     private byte[] appendValue(byte[] prefix, int keyIndex, @Nullable Object value) {
         SortKey key = path.keys().get(keyIndex);
-        ValueCosts.chargeValue(prefix, KEY_COPY_COUNT);
         ValueCosts.chargeValue(value, KEY_COPY_COUNT);
-        ByteWriter output = new ByteWriter(prefix.length + 16);
-        output.writeBytes(prefix);
+        ByteWriter output = startKey(prefix);
         KeyCodec.writeValue(output, value, key.descending(), key.nullsFirst());
         return output.toByteArray();
     }

@@ -1,21 +1,18 @@
 package io.lockstep.view.read;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.memory.LruCache;
 import io.lockstep.sql.SqlException;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Answers the read messages of one event loop. A read that needs a later cut, the disk or memory waits in a bounded queue. */
 final class ReadServer {
     private static final int MAX_CACHED_SHAPES = 1024;
-    private static final int MAX_WAITING_READS = 8192;
+    private static final int MAX_DISK_WAITERS = 8192;
 
     private static final int MAX_CACHED_SHAPE_BYTES = 1 << 20;
     private static final int MAX_IDLE_OUTPUT_BYTES = 1 << 20;
     private static final int MAX_DISK_READS = 8;
     /** Reads of wide or costly rows, running or waiting. */
     private static final int MAX_LARGE_READS = 1024;
-    /** Polling covers timeouts and the progress of the cluster feed. A published cut wakes the waiters at once. */
-    private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
 
     private record PendingRead(
             ShapeReader shape, ViewMessage.Read read, long startNanos, Consumer<Message> responder) {}
@@ -44,22 +39,22 @@ final class ReadServer {
     private final LruCache<ByteKey, ShapeReader> shapes = new LruCache<>(
             MAX_CACHED_SHAPE_BYTES,
             (key, _) -> Math.max(key.bytes().length, MAX_CACHED_SHAPE_BYTES / MAX_CACHED_SHAPES));
-    private final ArrayDeque<PendingRead> cutWaiters = new ArrayDeque<>();
+    private final PublicationWaiters cutWaiters;
     private final ArrayDeque<PendingRead> diskWaiters = new ArrayDeque<>();
-    private final AtomicBoolean needsWakeUp = new AtomicBoolean();
-    private boolean isPollScheduled;
+
     private int largeReadCount;
     private int diskReadCount;
 
     ReadServer(EventLoop loop, ReadService service) {
         this.loop = loop;
         this.service = service;
+        cutWaiters = new PublicationWaiters(loop, service.cluster);
 
         reader = new GuardedReader(service.reclaimer, false, GuardedReader.DEFAULT_MEMORY_BYTES, service.tuning);
     }
 
     ShapeReader prepare(ReadShape shape) {
-        return new ShapeReader(shape, service, reader);
+        return new ShapeReader(shape, service, reader, cutWaiters);
     }
 
     void onRead(ViewMessage.Read read, Consumer<Message> responder) {
@@ -71,23 +66,14 @@ final class ReadServer {
 
     /** Thread-safe. */
     void wakeWaiters() {
-        if (needsWakeUp.get() && needsWakeUp.getAndSet(false)) {
-            loop.execute(this::retryCutWaiters);
-        }
+        cutWaiters.onCutPublished();
     }
 
     private void execute(PendingRead pending) {
         switch (pending.shape().resolve(pending.read().request(), pending.read().acceptsLag())) {
             case ShapeReader.ReadableCut readable -> readFromMemory(pending, readable);
-            case ShapeReader.Unreadable(Reason reason) -> {
-                if (reason == Reason.BEHIND
-                        && loop.nowNanos() - pending.startNanos()
-                                < pending.read().maxWaitNanos()) {
-                    awaitCut(pending);
-                } else {
-                    pending.responder().accept(new ViewMessage.Declined(reason));
-                }
-            }
+            case ShapeReader.Behind behind -> awaitCut(pending, behind);
+            case ShapeReader.Unreadable(Reason reason) -> pending.responder().accept(new ViewMessage.Declined(reason));
         }
     }
 
@@ -100,7 +86,7 @@ final class ReadServer {
         } else if (reader.getRequiredMemoryBytes() > 0 || reader.isTooCostly()) {
             startLargeRead(pending, readable);
         } else if (diskReadCount >= MAX_DISK_READS) {
-            enqueue(diskWaiters, pending);
+            awaitDisk(pending);
         } else {
             diskReadCount++;
             startOffLoop(pending, readable, this::finishDiskRead);
@@ -147,27 +133,24 @@ final class ReadServer {
         }
     }
 
-    private void awaitCut(PendingRead pending) {
-        enqueue(cutWaiters, pending);
-        needsWakeUp.set(true);
-        if (!isPollScheduled) {
-            isPollScheduled = true;
-            loop.schedule(POLL_INTERVAL_NANOS, () -> {
-                isPollScheduled = false;
-                retryCutWaiters();
-            });
+    private void awaitCut(PendingRead pending, ShapeReader.Behind behind) {
+        long remainingNanos = pending.read().maxWaitNanos() - (loop.nowNanos() - pending.startNanos());
+        if (remainingNanos <= 0) {
+            pending.responder().accept(new ViewMessage.Declined(Reason.BEHIND));
+            return;
+        }
+        LoopFuture<Boolean> release =
+                pending.shape().awaitCut(behind, pending.read().acceptsLag(), remainingNanos);
+        if (release == null) {
+            pending.responder().accept(new ViewMessage.Declined(Reason.OVERLOADED));
+        } else {
+            release.addCallback((_, _) -> execute(pending));
         }
     }
 
-    private void retryCutWaiters() {
-        for (int remaining = cutWaiters.size(); remaining > 0; remaining--) {
-            execute(cutWaiters.remove());
-        }
-    }
-
-    private static void enqueue(Queue<PendingRead> queue, PendingRead pending) {
-        if (queue.size() < MAX_WAITING_READS) {
-            queue.add(pending);
+    private void awaitDisk(PendingRead pending) {
+        if (diskWaiters.size() < MAX_DISK_WAITERS) {
+            diskWaiters.add(pending);
         } else {
             pending.responder().accept(new ViewMessage.Declined(Reason.OVERLOADED));
         }

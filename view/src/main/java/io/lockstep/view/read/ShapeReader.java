@@ -1,5 +1,6 @@
 package io.lockstep.view.read;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.cluster.ClusterMetadata;
@@ -10,6 +11,7 @@ import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewMessage.Reason;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.view.table.IndexTables;
@@ -27,10 +29,16 @@ final class ShapeReader implements LocalViews.LocalRead {
 
     record Unreadable(Reason reason) implements Resolution {}
 
+    /** The outcome can change when {@code tables} serve {@code cut}, or with the metadata. */
+    record Behind(@Nullable IndexTables tables, long cut) implements Resolution {}
+
     /** A read does not wait for a replica that is further behind than this, unless its siblings are too. */
     private static final long MAX_AWAITED_LAG_MICROS = MILLISECONDS.toMicros(100);
 
+    private static final long MIN_WAIT_MICROS = MILLISECONDS.toMicros(10);
+
     private final ReadShape shape;
+    private final PublicationWaiters waiters;
     private final ReadService service;
     private final GuardedReader reader;
     private long metadataVersion = -1;
@@ -38,8 +46,9 @@ final class ShapeReader implements LocalViews.LocalRead {
     private @Nullable ReadProgram program;
     private @Nullable IndexTables[] tablesByPartition = {};
 
-    ShapeReader(ReadShape shape, ReadService service, GuardedReader reader) {
+    ShapeReader(ReadShape shape, ReadService service, GuardedReader reader, PublicationWaiters waiters) {
         this.shape = shape;
+        this.waiters = waiters;
         this.service = service;
         this.reader = reader;
     }
@@ -61,12 +70,32 @@ final class ShapeReader implements LocalViews.LocalRead {
         }
     }
 
+    @Override
+    public @Nullable LoopFuture<Boolean> awaitCut(ReadRequest request, boolean acceptsLag, long timeoutNanos) {
+        return resolve(request, acceptsLag) instanceof Behind behind
+                ? awaitCut(behind, acceptsLag, timeoutNanos)
+                : null;
+    }
+
+    /** Returns null if too many reads wait. The wait also ends when the replica would lag if it published nothing. */
+    @Nullable
+    LoopFuture<Boolean> awaitCut(Behind behind, boolean acceptsLag, long timeoutNanos) {
+        if (waiters.isFull()) {
+            return null;
+        }
+        long lagMicros = acceptsLag || behind.tables == null
+                ? 0
+                : service.cluster.computeLagMicros(behind.tables.getPublishedCut());
+        long waitMicros = Math.clamp(MAX_AWAITED_LAG_MICROS - lagMicros, MIN_WAIT_MICROS, MAX_AWAITED_LAG_MICROS);
+        return waiters.awaitCut(behind.tables, behind.cut, Math.min(timeoutNanos, MICROSECONDS.toNanos(waitMicros)));
+    }
+
     Resolution resolve(ReadRequest request, boolean acceptsLag) {
         // The metadata is known to describe only the cuts up to one that was read before it.
         long knownCut = service.cluster.latestCut().number();
         refreshDataflow();
         if (dataflow == null) {
-            return new Unreadable(request.cut() > knownCut ? Reason.BEHIND : Reason.UNAVAILABLE);
+            return request.cut() > knownCut ? new Behind(null, request.cut()) : new Unreadable(Reason.UNAVAILABLE);
         }
         if (request.cut() >= dataflow.retiredAtCut()
                 || (request.isExactCut() && request.cut() <= knownCut && !dataflow.isReadableAt(request.cut()))) {
@@ -98,13 +127,14 @@ final class ShapeReader implements LocalViews.LocalRead {
                     merged.roundUp(oldestCut), merged.roundDown(Math.min(service.replicas.getCommonCut(), newestCut)));
         } else if (merged.roundUp(cut) != cut) {
             // An open span may still end at this cut.
-            return new Unreadable(merged.roundUp(cut) == MergedCuts.OPEN ? Reason.BEHIND : Reason.EXPIRED);
+            return merged.roundUp(cut) == MergedCuts.OPEN
+                    ? new Behind(tables, MergedCuts.OPEN)
+                    : new Unreadable(Reason.EXPIRED);
         }
         if (cut > newestCut) {
-            return new Unreadable(
-                    cut >= current.retiredAtCut() && current.state() == Dataflow.State.RETIRED
-                            ? Reason.RETIRED
-                            : Reason.BEHIND);
+            return cut >= current.retiredAtCut() && current.state() == Dataflow.State.RETIRED
+                    ? new Unreadable(Reason.RETIRED)
+                    : new Behind(tables, cut >= current.retiredAtCut() ? Long.MAX_VALUE : cut);
         }
         if (!retention.contains(cut)) {
             return new Unreadable(Reason.EXPIRED);

@@ -1,35 +1,37 @@
 package io.lockstep.protocol.view.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.protocol.view.Page;
-import io.lockstep.protocol.view.ReadCallback;
-import io.lockstep.runtime.Cancellable;
-import io.lockstep.sql.SqlError;
-import java.util.ArrayList;
-import java.util.List;
+import io.lockstep.runtime.async.LoopFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link RoutedRead} whose outcome goes to every identical read that joins it before it ends. */
-final class CoalescedRead implements ReadCallback {
-    private final List<@Nullable ReadCallback> callbacks = new ArrayList<>(1);
-    private final Consumer<Page> onSuccess;
+final class CoalescedRead {
     private final ViewQuery query;
     private final long deadlineNanos;
-    private final Cancellable read;
+    /** Null once it has ended, so that a cached instance does not retain the page. */
+    private @Nullable LoopFuture<Page> read;
+
     private int activeCount;
-    private boolean isFinished;
 
     CoalescedRead(ReplicaRouter router, ViewQuery query, long timeoutNanos, Consumer<Page> onSuccess) {
         this.query = query;
-        this.onSuccess = onSuccess;
         deadlineNanos = router.loop.nowNanos() + timeoutNanos;
-        read = RoutedRead.start(router, query, timeoutNanos, this);
+        read = RoutedRead.start(router, query, timeoutNanos);
+        read.addCallback((page, failure) -> {
+            read = null;
+            if (failure == null) {
+                onSuccess.accept(page);
+            }
+        });
     }
 
     /** Returns whether this read asks for the same rows and cut, and times out at most {@code toleranceNanos} earlier. */
     boolean canServe(ViewQuery other, long otherDeadlineNanos, long toleranceNanos) {
         long earlinessNanos = otherDeadlineNanos - deadlineNanos;
-        return !isFinished
+        return read != null
                 && earlinessNanos >= 0
                 && earlinessNanos <= toleranceNanos
                 && query.request().cut() == other.request().cut()
@@ -37,41 +39,23 @@ final class CoalescedRead implements ReadCallback {
                 && query.hasSameRows(other);
     }
 
-    Cancellable join(ReadCallback callback) {
-        int index = callbacks.size();
-        callbacks.add(callback);
+    /** Returns a future of the outcome. The read is cancelled when all these futures are. */
+    LoopFuture<Page> join() {
+        LoopFuture<Page> shared = requireNonNull(read, "the read has ended");
+        LoopFuture<Page> result = new LoopFuture<>();
         activeCount++;
-        return () -> {
-            if (callbacks.set(index, null) != null && --activeCount == 0) {
-                isFinished = true;
-                read.cancel();
+        result.setOperation(() -> {
+            if (--activeCount == 0) {
+                shared.cancel();
             }
-        };
-    }
-
-    @Override
-    public void onPage(Page page) {
-        onSuccess.accept(page);
-        finish(callback -> callback.onPage(page));
-    }
-
-    @Override
-    public void onError(SqlError error) {
-        finish(callback -> callback.onError(error));
-    }
-
-    @Override
-    public void onDataflowRetired() {
-        finish(ReadCallback::onDataflowRetired);
-    }
-
-    private void finish(Consumer<ReadCallback> outcome) {
-        isFinished = true;
-        for (int i = 0; i < callbacks.size(); i++) {
-            ReadCallback callback = callbacks.set(i, null);
-            if (callback != null) {
-                outcome.accept(callback);
+        });
+        shared.addCallback((page, failure) -> {
+            if (failure == null) {
+                result.complete(page);
+            } else {
+                result.completeExceptionally(failure);
             }
-        }
+        });
+        return result;
     }
 }

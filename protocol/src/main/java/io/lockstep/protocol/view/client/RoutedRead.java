@@ -6,15 +6,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaFailures;
+import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.view.Page;
-import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ViewMessage;
 import io.lockstep.protocol.view.ViewMessage.Reason;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -36,7 +38,7 @@ final class RoutedRead implements Cancellable {
     private final ReplicaRouter router;
     private final ViewQuery query;
     private final long timeoutNanos;
-    private final ReadCallback callback;
+    private final LoopFuture<Page> result = new LoopFuture<>();
     private final long startNanos;
     private final Map<Integer, Cancellable> callsByNodeId = new LinkedHashMap<>();
     private final Map<Integer, Reason> roundReasons = new HashMap<>();
@@ -48,17 +50,17 @@ final class RoutedRead implements Cancellable {
     private boolean hasBehindReplica;
     private boolean countsAsForwarded;
 
-    private RoutedRead(ReplicaRouter router, ViewQuery query, long timeoutNanos, ReadCallback callback) {
+    private RoutedRead(ReplicaRouter router, ViewQuery query, long timeoutNanos) {
         this.router = router;
         this.query = query;
         this.timeoutNanos = timeoutNanos;
-        this.callback = callback;
+
         startNanos = router.loop.nowNanos();
         acceptsLag = router.acceptsLag(query.dataflowId());
     }
 
-    static Cancellable start(ReplicaRouter router, ViewQuery query, long timeoutNanos, ReadCallback callback) {
-        var read = new RoutedRead(router, query, timeoutNanos, callback);
+    static LoopFuture<Page> start(ReplicaRouter router, ViewQuery query, long timeoutNanos) {
+        var read = new RoutedRead(router, query, timeoutNanos);
         Dataflow dataflow = read.findDataflow();
         if (dataflow != null && router.isForwarded(dataflow, query.request())) {
             read.countsAsForwarded = true;
@@ -67,7 +69,8 @@ final class RoutedRead implements Cancellable {
         if (dataflow == null || !read.trySend(dataflow)) {
             read.timer = router.loop.schedule(0, read::advance);
         }
-        return read;
+        read.result.setOperation(read);
+        return read.result;
     }
 
     @Override
@@ -92,8 +95,7 @@ final class RoutedRead implements Cancellable {
         timer.cancel();
         Dataflow dataflow = findDataflow();
         if (dataflow == null || roundReasons.containsValue(Reason.RETIRED)) {
-            cancel();
-            callback.onDataflowRetired();
+            fail(ShardResult.STALE_PLAN);
         } else if (callsByNodeId.containsKey(workingNodeId)) {
             timer = Cancellable.NONE;
         } else if (getRemainingNanos() <= (hasBehindReplica ? 0 : -GRACE_NANOS)
@@ -156,7 +158,7 @@ final class RoutedRead implements Cancellable {
                 penalizeNodesAskedBefore(nodeId);
                 router.recordLatency(router.loop.nowNanos() - startNanos);
                 cancel();
-                callback.onPage(page);
+                result.complete(page);
             }
             case ViewMessage.Failed(SqlError error) -> fail(error);
             case ViewMessage.Declined(Reason reason) -> onDeclined(nodeId, reason);
@@ -186,7 +188,7 @@ final class RoutedRead implements Cancellable {
 
     private void fail(SqlError error) {
         cancel();
-        callback.onError(error);
+        result.completeExceptionally(new SqlException(error));
     }
 
     private SqlError createError(Reason reason, Dataflow dataflow) {

@@ -8,12 +8,12 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.view.LocalViews;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.PreparedRead;
-import io.lockstep.protocol.view.ReadCallback;
 import io.lockstep.protocol.view.ReadRequest;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.ViewClient;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.rpc.RpcEndpoint;
@@ -86,8 +86,13 @@ public final class RoutingViewClient implements ViewClient {
         }
 
         @Override
-        public Cancellable read(ReadRequest request, long timeoutNanos, ReadCallback callback) {
-            return sharedReads.read(createQuery(request), timeoutNanos, callback);
+        public @Nullable LoopFuture<Boolean> awaitLocalCut(ReadRequest request, long timeoutNanos) {
+            return localRead.awaitCut(request, router.acceptsLag(dataflowId), timeoutNanos);
+        }
+
+        @Override
+        public LoopFuture<Page> read(ReadRequest request, long timeoutNanos) {
+            return sharedReads.read(createQuery(request), timeoutNanos);
         }
 
         @Override

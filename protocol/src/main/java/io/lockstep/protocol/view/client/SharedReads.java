@@ -3,8 +3,7 @@ package io.lockstep.protocol.view.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.protocol.view.Page;
-import io.lockstep.protocol.view.ReadCallback;
-import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.async.LoopFuture;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,7 @@ final class SharedReads {
         return ageNanos > getMaxAgeNanos() ? null : result.page;
     }
 
-    Cancellable read(ViewQuery query, long timeoutNanos, ReadCallback callback) {
+    LoopFuture<Page> read(ViewQuery query, long timeoutNanos) {
         int slot = getSlot(query);
         Result cached = results[slot];
         if (cached != null
@@ -77,14 +76,16 @@ final class SharedReads {
                 && cached.page.cut() == query.request().cut()
                 && router.loop.nowNanos() - cached.receivedNanos <= getMaxAgeNanos()
                 && cached.query.hasSameRows(query)) {
-            return router.loop.schedule(0, () -> callback.onPage(cached.page));
+            LoopFuture<Page> page = new LoopFuture<>();
+            router.loop.execute(() -> page.complete(cached.page));
+            return page;
         }
         CoalescedRead read = latestReads[slot];
         if (read == null || !read.canServe(query, router.loop.nowNanos() + timeoutNanos, DEADLINE_TOLERANCE_NANOS)) {
             read = startRead(query, timeoutNanos);
             latestReads[slot] = read;
         }
-        return read.join(callback);
+        return read.join();
     }
 
     private CoalescedRead startRead(ViewQuery query, long timeoutNanos) {

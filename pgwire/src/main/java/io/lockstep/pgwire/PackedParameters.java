@@ -1,0 +1,96 @@
+package io.lockstep.pgwire;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.type.Values;
+import io.lockstep.storage.PackedRow;
+import io.lockstep.storage.RowCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameter values of one execution, as a {@link RowCodec} row and as objects. Each form is computed when it is first
+ * needed. An instance that belongs to the unnamed portal is overwritten by the next Bind.
+ */
+public final class PackedParameters {
+    /** Up to this size, a conversion between the two forms is too short to need the work meter. */
+    static final int MAX_SMALL_BYTES = 16 << 10;
+
+    /** What an idle session keeps. */
+    private static final int MAX_RETAINED_BYTES = 1 << 10;
+
+    private final ByteWriter buffer = new ByteWriter(0);
+    private final PackedRow row = new PackedRow();
+    private Object @Nullable [] values;
+    private long valueBytes;
+    private boolean isPacked = true;
+
+    public static PackedParameters of(Object[] values) {
+        PackedParameters parameters = new PackedParameters();
+        parameters.setValues(values);
+        return parameters;
+    }
+
+    /** Returns the array that has the row at offset 0. */
+    public byte[] bytes() {
+        pack();
+        return buffer.array();
+    }
+
+    public int length() {
+        pack();
+        return buffer.size();
+    }
+
+    public PackedRow row() {
+        return row.wrap(bytes(), 0, length());
+    }
+
+    /** Returns the values, which stay valid after the next Bind. The caller must not change them. */
+    @SuppressWarnings("NullAway") // Parameter arrays are declared without nullable elements throughout.
+    public Object[] decode() {
+        if (values == null) {
+            values = RowCodec.decode(buffer.array(), 0, buffer.size());
+        }
+        return values;
+    }
+
+    /** Computes the packed form now, which lets the caller do that off the loop. */
+    public void pack() {
+        if (!isPacked) {
+            buffer.reset();
+            RowCodec.write(buffer, requireNonNull(values));
+            isPacked = true;
+        }
+    }
+
+    /** Large parameters are already decoded, and their array is never reused. */
+    public boolean isLarge() {
+        return estimateBytes() > MAX_SMALL_BYTES;
+    }
+
+    public long estimateBytes() {
+        return valueBytes + buffer.size();
+    }
+
+    public void clear() {
+        buffer.resetAndTrim(isLarge() ? 0 : MAX_RETAINED_BYTES);
+        row.clear();
+        values = null;
+        valueBytes = 0;
+        isPacked = true;
+    }
+
+    /** Returns the destination of the fields of a new row. */
+    ByteWriter startRow() {
+        clear();
+        return buffer;
+    }
+
+    void setValues(Object[] newValues) {
+        clear();
+        values = newValues;
+        valueBytes = Values.estimateRowBytes(newValues);
+        isPacked = false;
+    }
+}
