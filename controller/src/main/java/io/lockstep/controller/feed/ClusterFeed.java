@@ -1,6 +1,5 @@
 package io.lockstep.controller.feed;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.controller.feed.FeedMessage.Heartbeat;
@@ -10,6 +9,7 @@ import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Cut;
+import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.protocol.cluster.CutCodec;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MutableClusterView;
@@ -20,7 +20,6 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Network;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.WriteStage;
-import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -44,7 +43,7 @@ final class ClusterFeed {
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final Network network;
-    private final Timer cutTimer;
+    private final CutAgeTimer cutTimer;
     private final MutableClusterView view;
     private final Supplier<NodeStatus> completeStatusSource;
     private final Function<Set<Long>, NodeStatus> buildStatusSource;
@@ -66,7 +65,7 @@ final class ClusterFeed {
         this.endpoint = endpoint;
         this.loop = endpoint.loop();
         this.network = runtime.network();
-        this.cutTimer = WriteStage.CUT.registerTimer(runtime.metrics());
+        this.cutTimer = new CutAgeTimer(WriteStage.CUT, runtime.metrics(), loop, view);
         this.view = view;
         this.completeStatusSource = completeStatusSource;
         this.buildStatusSource = buildStatusSource;
@@ -170,9 +169,7 @@ final class ClusterFeed {
     private void publishIfNew(Cut cut) {
         if (cut.number() > view.latestCut().number()) {
             view.publishCut(cut);
-            if (WriteStage.isSampled(cut.number())) {
-                cutTimer.record(loop.wallClockMicros() - cut.timeMicros(), MICROSECONDS);
-            }
+            cutTimer.advanceTo(cut.number());
         }
     }
 
