@@ -7,6 +7,7 @@ import io.lockstep.protocol.cluster.AuditRecord;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import java.util.function.Consumer;
 
 /** A detailed audit at a cut that covers every acknowledged write. */
@@ -55,7 +56,9 @@ final class OnDemandAudit {
 
     private void startAttempt() {
         attemptCount++;
-        context.controller().fetchFreshCut(FRESH_CUT_TIMEOUT_NANOS, this::auditAfterCut, this::retryOrFail);
+        context.controller()
+                .fetchFreshCut(FRESH_CUT_TIMEOUT_NANOS)
+                .addCallbacks(this::auditAfterCut, failure -> retryOrFail(SqlException.convertFailure(failure)));
     }
 
     private void auditAfterCut(long cutNumber) {

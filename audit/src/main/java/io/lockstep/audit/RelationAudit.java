@@ -188,8 +188,10 @@ final class RelationAudit {
         countOutcome(findings.getMismatchCount() == 0 ? "equal" : "different");
         AuditRecord audit =
                 findings.toRecord(relationName, cut.number(), context.loop().wallClockMicros());
-        context.controller().recordAudit(audit, () -> onFinished.accept(audit), error -> {
-            LOG.warn("Could not record the audit of {}: {}", relationName, error.message());
+        context.controller().recordAudit(audit).addCallback((_, failure) -> {
+            if (failure != null) {
+                LOG.warn("Could not record the audit of {}: {}", relationName, failure.getMessage());
+            }
             onFinished.accept(audit);
         });
     }

@@ -18,10 +18,11 @@ final class Repairs {
     static void start(AuditContext context, int relationId, List<ReplicaCheck> checks, Runnable onQuarantined) {
         if (checks.stream().anyMatch(ReplicaCheck::hasDifferingRows)) {
             context.controller()
-                    .rebuild(
-                            relationId,
+                    .rebuild(relationId)
+                    .effectiveCut()
+                    .addCallbacks(
                             cut -> LOG.info("Relation {} is repaired from cut {}", relationId, cut),
-                            error -> LOG.warn("Could not rebuild relation {}: {}", relationId, error.message()));
+                            failure -> LOG.warn("Could not rebuild relation {}: {}", relationId, failure.getMessage()));
         }
         List<ReplicaId> replicas = checks.stream()
                 .filter(ReplicaCheck::needsRepair)

@@ -25,8 +25,10 @@ import io.lockstep.replication.ReplicationOptions;
 import io.lockstep.replication.host.RaftHost;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.VersionRange;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.FeatureVersion;
@@ -46,7 +48,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -85,7 +86,7 @@ final class ControllerCluster {
 
     @FunctionalInterface
     interface ClientCall<T> {
-        void start(ControllerClient client, Consumer<T> onValue, Consumer<SqlError> onError);
+        LoopFuture<T> start(ControllerClient client);
     }
 
     final Simulation simulation;
@@ -233,7 +234,9 @@ final class ControllerCluster {
 
     <T> Result<T> startCall(int nodeId, ClientCall<T> call) {
         Result<T> result = new Result<>();
-        call.start(getMember(nodeId).client(), value -> result.value = value, error -> result.error = error);
+        call.start(getMember(nodeId).client())
+                .addCallbacks(
+                        value -> result.value = value, failure -> result.error = SqlException.convertFailure(failure));
         return result;
     }
 
@@ -255,15 +258,13 @@ final class ControllerCluster {
 
     Result<Long> startChange(CatalogChange change) {
         return startCall(
-                members.lastKey(),
-                (client, onValue, onError) -> client.changeCatalog(change, onValue::accept, onError));
+                members.lastKey(), client -> client.changeCatalog(change, null).effectiveCut());
     }
 
     Result<Boolean> startAlterSystem(String name, int value) {
         return startCall(
                 members.firstKey(),
-                (client, onValue, onError) ->
-                        client.alterSystem(name, "" + value, () -> onValue.accept(true), onError));
+                client -> client.alterSystem(name, "" + value).thenApply(_ -> true));
     }
 
     Table createTable(String name) {

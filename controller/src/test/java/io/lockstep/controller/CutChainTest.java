@@ -126,14 +126,10 @@ class CutChainTest {
         List<Integer> followerIds = List.of((leaderId + 1) % 3, (leaderId + 2) % 3);
         cluster.simulation.network().partition(List.of(leaderId), followerIds);
 
-        Result<long[]> callCounts = cluster.startCall(
-                leaderId,
-                (client, onValue, onError) ->
-                        client.fetchSequenceCallCounts(List.of(Catalog.FIRST_ID), onValue, onError));
+        Result<long[]> callCounts =
+                cluster.startCall(leaderId, client -> client.fetchSequenceCallCounts(List.of(Catalog.FIRST_ID)));
         cluster.awaitValue(cluster.<Long>startCall(
-                followerIds.getFirst(),
-                (client, onValue, onError) ->
-                        client.allocateSequenceRange(Catalog.FIRST_ID, 7, onValue::accept, onError)));
+                followerIds.getFirst(), client -> client.allocateSequenceRange(Catalog.FIRST_ID, 7)));
         cluster.simulation.network().heal();
 
         assertThat(cluster.awaitValue(callCounts)).containsExactly(7);
@@ -165,10 +161,7 @@ class CutChainTest {
                             .forEach(cluster::startNode);
                 }
                 cluster.write(step % 12);
-                ranges.add(cluster.startCall(
-                        3,
-                        (client, onValue, onError) ->
-                                client.allocateSequenceRange(Catalog.FIRST_ID, 1, onValue::accept, onError)));
+                ranges.add(cluster.startCall(3, client -> client.allocateSequenceRange(Catalog.FIRST_ID, 1)));
                 simulation.runFor(Duration.ofMillis(20));
             }
         }
@@ -201,11 +194,10 @@ class CutChainTest {
     }
 
     private static Result<Long> startFreshCut(ControllerCluster cluster) {
-        return cluster.startCall(
-                0, (client, onValue, onError) -> client.fetchFreshCut(SECONDS.toNanos(2), onValue::accept, onError));
+        return cluster.startCall(0, client -> client.fetchFreshCut(SECONDS.toNanos(2)));
     }
 
     private static Result<List<Cut>> startFetch(ControllerCluster cluster, long firstNumber) {
-        return cluster.startCall(0, (client, onValue, onError) -> client.fetchCuts(firstNumber, 100, onValue, onError));
+        return cluster.startCall(0, client -> client.fetchCuts(firstNumber, 100));
     }
 }

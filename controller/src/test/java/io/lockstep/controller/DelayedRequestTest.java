@@ -99,18 +99,15 @@ class DelayedRequestTest {
     }
 
     private Result<Boolean> startTryLock(int nodeId) {
-        return cluster.startCall(
-                nodeId, (client, onValue, onError) -> client.tryLock(1, "key", false, onValue, onError));
+        return cluster.startCall(nodeId, client -> client.tryLock(1, "key", false));
     }
 
     private Result<Boolean> startUnlock() {
         return cluster.startCall(
-                SENDER_ID, (client, onValue, _) -> client.unlock(1, "key", false, () -> onValue.accept(true)));
+                SENDER_ID, client -> client.unlock(1, "key", false).thenApply(_ -> true));
     }
 
     private Result<Long> startOpenFeed() {
-        return cluster.startCall(
-                SENDER_ID,
-                (client, onValue, onError) -> client.openChangeFeed(1, table.id(), -1, onValue::accept, onError));
+        return cluster.startCall(SENDER_ID, client -> client.openChangeFeed(1, table.id(), -1));
     }
 }

@@ -120,8 +120,8 @@ class FeatureUpgradeTest {
         cluster.isScanning = dataflow -> !activeIds.contains(dataflow.id());
         Result<Boolean> upgrade = cluster.startCall(
                 (cluster.getLeaderId() + 1) % 3,
-                (client, onValue, onError) ->
-                        client.alterSystem("feature_version", "" + NEXT_VERSION, () -> onValue.accept(true), onError));
+                client ->
+                        client.alterSystem("feature_version", "" + NEXT_VERSION).thenApply(_ -> true));
         cluster.runUntil(() -> cluster.getMetadata().dataflows().size() > activeIds.size());
         return upgrade;
     }

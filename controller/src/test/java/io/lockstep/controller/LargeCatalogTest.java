@@ -53,10 +53,9 @@ class LargeCatalogTest {
         int leaderId = cluster.getLeaderId();
         ControllerCluster.Result<Long> truncation = cluster.startCall(
                 (leaderId + 1) % 3,
-                (client, onValue, onError) -> client.changeCatalog(
-                        new CatalogChange.TruncateTable(table.id(), CatalogObject.UNASSIGNED_ID),
-                        onValue::accept,
-                        onError));
+                client -> client.changeCatalog(
+                                new CatalogChange.TruncateTable(table.id(), CatalogObject.UNASSIGNED_ID), null)
+                        .effectiveCut());
         cluster.simulation.runFor(Duration.ofSeconds(2));
         assertThat(cluster.listDataflows(Dataflow.State.BUILDING)).hasSize(4);
 

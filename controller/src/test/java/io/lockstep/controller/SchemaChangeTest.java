@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.ControllerCluster.Result;
 import io.lockstep.protocol.cluster.ClusterMetadata;
+import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.Dataflow.State;
 import io.lockstep.sql.SqlState;
@@ -95,8 +96,7 @@ class SchemaChangeTest {
     void crashRevertsOnlyAnUnconfirmedConstraint() {
         UUID confirmedId = addTentativeCheck("confirmed");
         cluster.awaitValue(cluster.<Boolean>startCall(
-                3,
-                (client, onValue, onError) -> client.confirmChange(confirmedId, () -> onValue.accept(true), onError)));
+                3, client -> client.confirmChange(confirmedId).thenApply(_ -> true)));
         addTentativeCheck("unconfirmed");
         cluster.runUntil(() -> getCurrentTable().checks().size() == 2);
 
@@ -113,8 +113,7 @@ class SchemaChangeTest {
         UUID changeId = addTentativeCheck("reverted");
         cluster.awaitValue(cluster.startChange(defineCheck("concurrent")));
 
-        Result<Long> revert = cluster.startCall(
-                3, (client, onValue, onError) -> client.revertChange(changeId, onValue::accept, onError));
+        Result<Long> revert = cluster.startCall(3, client -> client.revertChange(changeId));
 
         assertThat(cluster.awaitError(revert).sqlState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
         cluster.runUntil(() -> getCurrentTable().checks().size() == 1);
@@ -134,10 +133,11 @@ class SchemaChangeTest {
         View view = cluster.createView("v", Plans.scanTable(table));
         long activeId = getOnlyDataflow(State.ACTIVE).id();
         cluster.isScanning = dataflow -> dataflow.id() != activeId;
-        Result<Long> rebuild = cluster.startCall(
-                3,
-                (client, onValue, onError) -> cluster.simulation.schedule(
-                        SECONDS.toNanos(1), client.rebuild(view.id(), onValue::accept, onError)::cancel));
+        Result<Long> rebuild = cluster.startCall(3, client -> {
+            ControllerClient.Build build = client.rebuild(view.id());
+            cluster.simulation.schedule(SECONDS.toNanos(1), build.cancellation()::cancel);
+            return build.effectiveCut();
+        });
         assertThat(cluster.awaitError(rebuild).sqlState()).isEqualTo(SqlState.QUERY_CANCELED);
         cluster.runUntil(() -> cluster.getMetadata().dataflows().size() == 1);
         assertThat(getOnlyDataflow(State.ACTIVE).id()).isEqualTo(activeId);
@@ -168,8 +168,8 @@ class SchemaChangeTest {
         assertThat(tryLock(3, true)).isTrue();
         assertThat(tryLock(0, true)).isTrue();
         assertThat(tryLock(0, false)).isFalse();
-        long feedId = cluster.<Long>awaitValue(cluster.startCall(
-                3, (client, onValue, onError) -> client.openChangeFeed(1, table.id(), -1, onValue::accept, onError)));
+        long feedId =
+                cluster.<Long>awaitValue(cluster.startCall(3, client -> client.openChangeFeed(1, table.id(), -1)));
         cluster.runUntil(() -> cluster.getMetadata().dataflows().containsKey(feedId));
 
         cluster.crashNode(3);
@@ -180,8 +180,7 @@ class SchemaChangeTest {
     }
 
     private boolean tryLock(int nodeId, boolean shared) {
-        return cluster.<Boolean>awaitValue(cluster.startCall(
-                nodeId, (client, onValue, onError) -> client.tryLock(1, "key", shared, onValue, onError)));
+        return cluster.<Boolean>awaitValue(cluster.startCall(nodeId, client -> client.tryLock(1, "key", shared)));
     }
 
     private Result<Long> startStalledBuild() {
@@ -200,8 +199,8 @@ class SchemaChangeTest {
         CatalogChange change = defineCheck(name);
         cluster.awaitValue(cluster.<Long>startCall(
                 3,
-                (client, onValue, onError) ->
-                        client.changeCatalogTentatively(changeId, change, null, onValue::accept, onError)));
+                client ->
+                        client.changeCatalogTentatively(changeId, change, null).effectiveCut()));
         return changeId;
     }
 

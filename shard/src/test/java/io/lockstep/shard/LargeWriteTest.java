@@ -109,8 +109,9 @@ class LargeWriteTest {
         cluster.writeSetPools.forEach(pool -> pool.forceReserve(pool.getCapacityBytes()));
         cluster.clientRuntime
                 .loop(0)
-                .execute(() -> cluster.client.read(
-                        KeyCodec.encodeValue(1L), cluster.prepareAll(sql), ShardCluster.OPTIONS, results::add));
+                .execute(() -> cluster.client
+                        .read(KeyCodec.encodeValue(1L), cluster.prepareAll(sql), ShardCluster.OPTIONS)
+                        .addCallback((result, _) -> results.add(result)));
         cluster.simulation.runFor(Duration.ofSeconds(3));
         assertThat(results).as("results of %s while the pool is full", sql).isEmpty();
 

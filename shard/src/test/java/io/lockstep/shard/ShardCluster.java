@@ -197,8 +197,8 @@ final class ShardCluster {
     }
 
     List<String> query(long shardKey, String sql) {
-        ShardResult result =
-                await(callback -> client.read(KeyCodec.encodeValue(shardKey), prepareAll(sql), OPTIONS, callback));
+        ShardResult result = await(callback -> client.read(KeyCodec.encodeValue(shardKey), prepareAll(sql), OPTIONS)
+                .addCallback((value, _) -> callback.accept(value)));
         assertThat(result.error()).isNull();
         return formatRows(result);
     }

@@ -42,6 +42,10 @@ public final class SqlException extends RuntimeException {
                 SqlState.INVALID_TRANSACTION_STATE, "a transaction can write under only one shard key value");
     }
 
+    public static SqlError convertFailure(Throwable failure) {
+        return convertFailure(failure, "internal error");
+    }
+
     /** Returns the error to report for {@code failure}. An unexpected one is logged, and gets {@code messagePrefix}. */
     public static SqlError convertFailure(Throwable failure, String messagePrefix) {
         if (failure instanceof SqlException e) {

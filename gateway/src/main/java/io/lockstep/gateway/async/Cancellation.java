@@ -100,6 +100,11 @@ public final class Cancellation {
                                 : failure));
     }
 
+    /** Like {@link #awaitOperation}, for an operation that a cancelled statement must not even start. */
+    public <T> LoopFuture<T> startOperation(Supplier<LoopFuture<T>> operation) {
+        return reason == null ? awaitOperation(operation.get()) : LoopFuture.failedFuture(new SqlException(reason));
+    }
+
     /** Waits until {@code future} has succeeded or failed. A cancellation ends the wait, but not the future. */
     public LoopFuture<Void> awaitCompletion(LoopFuture<?> future) {
         return start(done -> {

@@ -65,7 +65,7 @@ public final class Futures {
 
     /** Returns what to tell the client about {@code failure}, and logs it if it is a bug. */
     public static SqlError toSqlError(Throwable failure) {
-        return SqlException.convertFailure(failure, "internal error");
+        return SqlException.convertFailure(failure);
     }
 
     private static void continueLoop(

@@ -3,6 +3,7 @@ package io.lockstep.gateway.feed;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.Lane;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.pgwire.SessionMemory;
@@ -85,9 +86,8 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
                 .openChangeFeed(
                         session.processId(),
                         command.relationId(),
-                        Objects.requireNonNullElse(command.afterCut(), NO_CUT),
-                        this::onOpened,
-                        this::fail);
+                        Objects.requireNonNullElse(command.afterCut(), NO_CUT))
+                .addCallbacks(this::onOpened, cause -> fail(Futures.toSqlError(cause)));
         scheduleProgress();
     }
 

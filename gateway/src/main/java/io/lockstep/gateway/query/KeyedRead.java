@@ -131,9 +131,8 @@ final class KeyedRead {
             return session.coordinator().rows().flush().thenApply(_ -> Lists.transform(calls, ShardCall::getResult));
         }
         transaction.isolation().recordReadWithoutLock();
-        return session.callShardCancellably(callback -> session.lane()
-                        .shards()
-                        .read(key.bytes(), List.copyOf(statements), transaction.createStatementOptions(), callback))
+        return session.callShard(() ->
+                        session.lane().shards().read(key.bytes(), statements, transaction.createStatementOptions()))
                 .thenApply(ShardResult::statements);
     }
 }

@@ -91,9 +91,9 @@ final class SideEffectFunctions {
         }
         int rangeSize = cache.chooseRangeSize(sequence.id());
         return publishSequence(session, sequence)
-                .thenCompose(_ -> session.<Long>call((onResult, onError) -> session.lane()
-                        .controller()
-                        .allocateSequenceRange(sequence.id(), rangeSize, onResult::accept, onError)))
+                .thenCompose(_ -> session.cancellation()
+                        .startOperation(
+                                () -> session.lane().controller().allocateSequenceRange(sequence.id(), rangeSize)))
                 .thenApply(first -> {
                     cache.addRange(sequence.id(), first, rangeSize, nowNanos);
                     return recordValue(session, sequence, sequence.getValue(first));
@@ -117,9 +117,9 @@ final class SideEffectFunctions {
         }
         long callCount = LongMath.saturatedAdd(distance / sequence.increment(), isCalled ? 1 : 0);
         return publishSequence(session, sequence)
-                .thenCompose(_ -> session.<Void>call((onDone, onError) -> session.lane()
-                        .controller()
-                        .setSequenceCallCount(sequence.id(), callCount, () -> onDone.accept(null), onError)))
+                .thenCompose(_ -> session.cancellation()
+                        .startOperation(
+                                () -> session.lane().controller().setSequenceCallCount(sequence.id(), callCount)))
                 .thenCompose(_ -> session.sleep(SequenceCache.RANGE_LIFETIME_NANOS))
                 .thenApply(_ -> isCalled ? recordValue(session, sequence, value) : value);
     }

@@ -138,8 +138,8 @@ public final class SystemViews {
 
     private static LoopFuture<Void> addSequenceRows(Session session, List<Sequence> sequences, List<Object[]> rows) {
         List<Integer> sequenceIds = sequences.stream().map(Sequence::id).toList();
-        return session.<long[]>call((onResult, onError) ->
-                        session.lane().controller().fetchSequenceCallCounts(sequenceIds, onResult, onError))
+        return session.cancellation()
+                .startOperation(() -> session.lane().controller().fetchSequenceCallCounts(sequenceIds))
                 .thenAccept(callCounts -> {
                     for (int i = 0; i < callCounts.length; i++) {
                         Sequence sequence = sequences.get(i);
@@ -288,7 +288,8 @@ public final class SystemViews {
             String columns, BiFunction<ClusterMetadata, ClusterStatus, Stream<Object[]>> rows) {
         return new Definition(
                 parseColumns(columns),
-                session -> session.<ClusterStatus>call(session.lane().controller()::fetchStatus)
+                session -> session.cancellation()
+                        .startOperation(session.lane().controller()::fetchStatus)
                         .thenApply(status -> rows.apply(session.lane().cluster().metadata(), status)
                                 .toList()));
     }

@@ -114,24 +114,21 @@ public final class AdvisoryLocks {
     }
 
     private LoopFuture<Boolean> sendTryLock(String key) {
-        LoopFuture<Boolean> result = new LoopFuture<>();
-        session.lane().controller().tryLock(session.processId(), key, false, result::complete, error -> {
-            // The outcome is unknown, so the lock may have been granted.
-            releaseIfUnused(key);
-            result.completeExceptionally(new SqlException(error));
-        });
-        return result;
+        return session.lane()
+                .controller()
+                .tryLock(session.processId(), key, false)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        // The outcome is unknown, so the lock may have been granted.
+                        releaseIfUnused(key);
+                    }
+                });
     }
 
     private void releaseIfUnused(String key) {
         if (!isHeld(key)) {
-            LoopFuture<Void> released = new LoopFuture<>();
-            Futures.addCallback(lastRequest, _ -> sendUnlock(key, released));
-            lastRequest = released;
+            lastRequest = lastRequest.handleCompose(
+                    (_, _) -> session.lane().controller().unlock(session.processId(), key, false));
         }
-    }
-
-    private void sendUnlock(String key, LoopFuture<Void> released) {
-        session.lane().controller().unlock(session.processId(), key, false, () -> released.complete(null));
     }
 }

@@ -89,7 +89,7 @@ final class LockWaitReporter implements Cancellable {
                 heldLocks,
                 wait.streamAwaitedLocks().collect(ImmutableSet.toImmutableSet()),
                 previousSequence);
-        session.lane().controller().reportLockWait(report, this::handleStatus, _ -> scheduleReport());
+        session.lane().controller().reportLockWait(report).addCallbacks(this::handleStatus, _ -> scheduleReport());
     }
 
     private void handleStatus(ControllerMessage.LockWaitStatus status) {

@@ -36,9 +36,7 @@ public final class SchemaPublisher {
             Session session, CatalogChange change, @Nullable Catalog base, List<Validation> validations) {
         ControllerClient controller = session.lane().controller();
         if (validations.isEmpty()) {
-            return session.changeSchema((onEffective, onError) -> base == null
-                    ? controller.changeCatalog(change, onEffective, onError)
-                    : controller.changeCatalog(change, base, onEffective, onError));
+            return session.changeSchema(() -> controller.changeCatalog(change, base));
         }
         return checkRows(validations, false).thenCompose(_ -> publishTentatively(session, change, base, validations));
     }
@@ -52,31 +50,24 @@ public final class SchemaPublisher {
         ControllerClient controller = session.lane().controller();
         RandomGenerator random = session.lane().loop().random();
         UUID changeId = new UUID(random.nextLong(), random.nextLong());
-        return session.changeSchema((onEffective, onError) ->
-                        controller.changeCatalogTentatively(changeId, change, base, onEffective, onError))
+        return session.changeSchema(() -> controller.changeCatalogTentatively(changeId, change, base))
                 .thenCompose(_ -> checkRows(validations, false))
-                .thenCompose(_ -> {
-                    LoopFuture<Void> confirmation = new LoopFuture<>();
-                    controller.confirmChange(
-                            changeId, () -> confirmation.complete(null), Futures.failing(confirmation));
-                    return confirmation;
-                })
+                .thenCompose(_ -> controller.confirmChange(changeId))
                 .exceptionallyCompose(failure -> revert(session, changeId, Futures.toSqlError(failure)));
     }
 
     /** Reverts the change even if the statement is cancelled, and then fails with {@code cause}. */
     private static LoopFuture<Void> revert(Session session, UUID changeId, SqlError cause) {
-        LoopFuture<Long> effectiveCut = new LoopFuture<>();
-        session.lane()
+        LoopFuture<Long> effectiveCut = session.lane()
                 .controller()
-                .revertChange(
-                        changeId,
-                        effectiveCut::complete,
-                        error -> effectiveCut.completeExceptionally(new SqlException(
-                                error.sqlState().equals(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
-                                        ? PartialCommits.describe(
-                                                cause, "the schema changes other than the new constraints")
-                                        : PartialCommits.chooseError(cause, error))));
+                .revertChange(changeId)
+                .exceptionally(failure -> {
+                    throw new SqlException(
+                            Futures.hasSqlState(failure, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+                                    ? PartialCommits.describe(
+                                            cause, "the schema changes other than the new constraints")
+                                    : PartialCommits.chooseError(cause, Futures.toSqlError(failure)));
+                });
         return effectiveCut.thenCompose(cutNumber -> {
             session.cancellation().reset();
             session.token().addCut(cutNumber);

@@ -123,9 +123,9 @@ public final class SchemaTransaction implements SchemaParticipant {
             Catalog published = session.lane().cluster().metadata().catalog();
             List<Operation.TableReplacement> replacements =
                     TableReplacements.listReplacements(rows.getUsedTableIds(), before, after, published);
-            return rows.forEachShardTransaction(transaction -> session.callShard(
-                            callback -> transaction.adoptSchema(published.version(), replacements, callback))
-                    .thenAccept(_ -> {}));
+            return rows.forEachShardTransaction(
+                    transaction -> session.callShard(() -> transaction.adoptSchema(published.version(), replacements))
+                            .thenAccept(_ -> {}));
         });
     }
 

@@ -12,6 +12,7 @@ import io.lockstep.gateway.settings.Settings;
 import io.lockstep.gateway.transaction.TransactionCoordinator;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.PgConnection;
+import io.lockstep.protocol.cluster.ControllerClient;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.ShardResult;
@@ -26,11 +27,10 @@ import io.lockstep.sql.catalog.Privilege;
 import io.lockstep.sql.catalog.User;
 import java.util.Locale;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -221,15 +221,15 @@ public final class Session {
     }
 
     /** Sends DDL once a cut covers the session's writes. After a cancellation, the controller's reply still decides. */
-    public LoopFuture<Void> changeSchema(BiFunction<LongConsumer, Consumer<SqlError>, Cancellable> request) {
+    public LoopFuture<Void> changeSchema(Supplier<ControllerClient.Build> request) {
         return token.awaitCoverage(false)
                 .thenCompose(_ -> {
-                    LoopFuture<Long> effectiveCut = new LoopFuture<>();
-                    Cancellable build = request.apply(
-                            effectiveCut::complete,
-                            error -> effectiveCut.completeExceptionally(
-                                    new SqlException(cancellation.explainError(error))));
-                    return cancellation.addListener(effectiveCut, build::cancel);
+                    ControllerClient.Build build = request.get();
+                    return cancellation
+                            .addListener(build.effectiveCut(), build.cancellation()::cancel)
+                            .exceptionally(failure -> {
+                                throw new SqlException(cancellation.explainError(Futures.toSqlError(failure)));
+                            });
                 })
                 .thenAccept(token::addCut)
                 .thenCompose(_ -> token.awaitNode().exceptionally(_ -> null));
@@ -267,24 +267,14 @@ public final class Session {
     }
 
     /** Sends a request that writes nothing, and adds the position that it observed to the token. */
-    public LoopFuture<ShardResult> callShard(Consumer<Consumer<ShardResult>> request) {
-        return callShardCancellably(callback -> {
-            request.accept(callback);
-            return Cancellable.NONE;
+    public LoopFuture<ShardResult> callShard(Supplier<LoopFuture<ShardResult>> request) {
+        return cancellation.startOperation(request).thenApply(result -> {
+            token.addResult(result);
+            if (result.error() != null) {
+                throw new SqlException(result.error());
+            }
+            return result;
         });
-    }
-
-    /** Like {@link #callShard}, for a request that a cancellation of the statement also stops on the shard. */
-    public LoopFuture<ShardResult> callShardCancellably(Function<Consumer<ShardResult>, Cancellable> request) {
-        return cancellation
-                .<ShardResult>start(outcome -> request.apply(outcome::complete))
-                .thenApply(result -> {
-                    token.addResult(result);
-                    if (result.error() != null) {
-                        throw new SqlException(result.error());
-                    }
-                    return result;
-                });
     }
 
     private static int findUserId(Catalog catalog, String name) {

@@ -117,8 +117,8 @@ public final class SessionParameters {
                 || session.lane().cluster().findCut(cutNumber) != null) {
             return LoopFuture.completedFuture(get(name));
         }
-        return session.<List<Cut>>call(
-                        (onCuts, onError) -> session.lane().controller().fetchCuts(cutNumber, 1, onCuts, onError))
+        return session.cancellation()
+                .startOperation(() -> session.lane().controller().fetchCuts(cutNumber, 1))
                 .thenApply(cuts -> formatPositions(cuts.getFirst()));
     }
 

@@ -63,8 +63,8 @@ public final class SessionToken {
             return awaitPositions(NO_SHARD);
         }
         long timeoutNanos = session.settings().waitTimeoutNanos();
-        return session.<Long>call(
-                        (onCut, onError) -> lane.controller().fetchFreshCut(timeoutNanos, onCut::accept, onError))
+        return session.cancellation()
+                .startOperation(() -> lane.controller().fetchFreshCut(timeoutNanos))
                 .thenAccept(token::addCut)
                 .thenCompose(_ -> awaitPositions(NO_SHARD));
     }
@@ -133,8 +133,7 @@ public final class SessionToken {
 
     /** Adds the latest committed position of {@code shardId}. */
     public LoopFuture<Void> readPosition(int shardId) {
-        return session.callShard(callback -> lane.shards().readPosition(shardId, callback))
-                .thenAccept(_ -> {});
+        return session.callShard(() -> lane.shards().readPosition(shardId)).thenAccept(_ -> {});
     }
 
     void reportChange(ByteWriter out) {

@@ -125,13 +125,17 @@ public final class TableLocks {
 
     /** Completes with the first reply to {@code release}. Never fails: after an error it retries in the background. */
     LoopFuture<Void> sendRelease(CatalogChange release) {
-        LoopFuture<Void> reply = new LoopFuture<>();
-        session.lane().controller().changeCatalog(release, _ -> reply.complete(null), _ -> {
-            session.lane().loop().schedule(SECONDS.toNanos(1), () -> {
-                var _ = sendRelease(release);
-            });
-            reply.complete(null);
-        });
-        return reply;
+        return session.lane()
+                .controller()
+                .changeCatalog(release, null)
+                .effectiveCut()
+                .handleCompose((_, failure) -> {
+                    if (failure != null) {
+                        session.lane().loop().schedule(SECONDS.toNanos(1), () -> {
+                            var _ = sendRelease(release);
+                        });
+                    }
+                    return LoopFuture.DONE;
+                });
     }
 }

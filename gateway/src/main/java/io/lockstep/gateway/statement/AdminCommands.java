@@ -46,8 +46,7 @@ final class AdminCommands {
                 && session.lane().cluster().metadata().catalog().findView(viewId) == null) {
             return LoopFuture.DONE; // COMMIT builds it.
         }
-        return session.changeSchema(
-                (onEffective, onError) -> session.lane().controller().rebuild(viewId, onEffective, onError));
+        return session.changeSchema(() -> session.lane().controller().rebuild(viewId));
     }
 
     static LoopFuture<Void> defineUser(Session session, Catalog catalog, Command.DefineUser user) {
@@ -76,9 +75,8 @@ final class AdminCommands {
 
     static LoopFuture<Void> alterSystem(Session session, Command.AlterSystem setting) {
         session.coordinator().checkOutsideBlock("ALTER SYSTEM");
-        return session.call((onDone, onError) -> session.lane()
-                .controller()
-                .alterSystem(setting.name(), setting.value(), () -> onDone.accept(null), onError));
+        return session.cancellation()
+                .startOperation(() -> session.lane().controller().alterSystem(setting.name(), setting.value()));
     }
 
     private static void validateViews(CatalogChange change) {

@@ -8,6 +8,7 @@ import io.lockstep.protocol.shard.ChangeSubscription;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.memory.MemoryReservation;
 import io.lockstep.sql.SqlError;
+import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -199,11 +200,10 @@ final class CutReader {
         }
         isFetching = true;
         inputs.controller()
-                .fetchCuts(
-                        firstNumber,
-                        CUTS_PER_FETCH,
+                .fetchCuts(firstNumber, CUTS_PER_FETCH)
+                .addCallbacks(
                         cuts -> onFetched(cuts, null),
-                        error -> onFetched(List.of(), error));
+                        failure -> onFetched(List.of(), SqlException.convertFailure(failure)));
     }
 
     private void onFetched(List<Cut> cuts, @Nullable SqlError error) {

@@ -2,6 +2,7 @@ package io.lockstep.protocol.cluster;
 
 import com.google.common.collect.ImmutableList;
 import io.lockstep.runtime.Message;
+import io.lockstep.runtime.rpc.RpcRequest;
 import io.lockstep.sql.SqlError;
 import java.util.List;
 import java.util.Set;
@@ -12,31 +13,33 @@ public sealed interface ControllerMessage extends Message {
     RetryLater NOT_LEADER = new RetryLater("a controller leader");
     RetryLater BUILD_RUNNING = new RetryLater("the build");
 
+    /** A request whose response is an {@code R}, unless it is {@link Failed} or {@link RetryLater}. */
+    interface Request<R extends Message> extends RpcRequest<Message> {}
+
     /**
-     * Runs {@code command} at most once per {@code requestId}. Answered by {@link Completed} or {@link Failed}.
+     * Runs {@code command} at most once per {@code requestId}.
      *
      * @param incarnation the sender's process. Its commands have no effect once another process has replaced it
      */
-    record Execute(UUID requestId, long incarnation, ControllerCommand command) implements ControllerMessage {}
+    record Execute(UUID requestId, long incarnation, ControllerCommand command)
+            implements ControllerMessage, Request<Completed> {}
 
-    /** Answered by {@link Cuts} or {@link Failed}. */
-    record FetchCuts(long firstNumber, int maxCount) implements ControllerMessage {}
+    record FetchCuts(long firstNumber, int maxCount) implements ControllerMessage, Request<Cuts> {}
 
-    /** Answered by {@link Completed} with a cut that is fresh as of the first attempt with {@code requestId}. */
-    record FetchFreshCut(UUID requestId) implements ControllerMessage {}
+    /** Asks for a cut that is fresh as of the first attempt with {@code requestId}. */
+    record FetchFreshCut(UUID requestId) implements ControllerMessage, Request<Completed> {}
 
-    /** Answered by {@link SequenceCallCounts} or {@link Failed}. */
-    record FetchSequenceCallCounts(List<Integer> sequenceIds) implements ControllerMessage {}
+    record FetchSequenceCallCounts(List<Integer> sequenceIds)
+            implements ControllerMessage, Request<SequenceCallCounts> {}
 
     /** In the order of the requested ids. */
     record SequenceCallCounts(long[] callCounts) implements ControllerMessage {}
 
-    /** Answered by {@link ClusterStatus}. */
-    record FetchStatus() implements ControllerMessage {}
+    record FetchStatus() implements ControllerMessage, Request<ClusterStatus> {}
 
     /**
      * States that a session keeps {@code heldLocks} until all of {@code awaitedLocks} have been released. It is repeated
-     * while the wait lasts. Answered by {@link LockWaitStatus}.
+     * while the wait lasts.
      *
      * @param startMicros the SQL timestamp at which the wait, or the transaction of a bulk write, began, which only selects the victim of a deadlock
      * @param isAbortable whether the waiting statement may be that victim
@@ -49,7 +52,7 @@ public sealed interface ControllerMessage extends Message {
             Set<LockId> heldLocks,
             Set<LockId> awaitedLocks,
             long previousSequence)
-            implements ControllerMessage {}
+            implements ControllerMessage, Request<LockWaitStatus> {}
 
     /** {@code sequence} counts the reports that the controller's leader has received. */
     record LockWaitStatus(long sequence, boolean isDeadlockVictim) implements ControllerMessage {}

@@ -1,9 +1,9 @@
 package io.lockstep.protocol.shard;
 
 import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.storage.KeyCodec;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,7 +11,8 @@ import java.util.function.IntToLongFunction;
 
 /**
  * Sends requests to shard leaders, and retries them across leader changes without running any twice. Use it on the
- * loop of its lane. Each callback runs once, never within the call. Shard keys are {@link KeyCodec#encodeValue} bytes.
+ * loop of its lane. A result never arrives within the call. It includes any error, because that too has observed a log
+ * position. Shard keys are {@link KeyCodec#encodeValue} bytes.
  *
  * <p>If a shard has no leader for too long, a commit that was sent fails with 08007 and any other request with 57P03.
  */
@@ -38,18 +39,16 @@ public final class ShardClient {
         return KeyCodec.partitionOf(shardKey, cluster.metadata().shardCount());
     }
 
-    /** Runs queries on the rows under {@code shardKey}, linearizably and without a lock. */
-    public Cancellable read(
-            byte[] shardKey,
-            List<ShardStatement> statements,
-            StatementOptions options,
-            Consumer<ShardResult> callback) {
-        PendingRequest.Execute request = new PendingRequest.Execute(callback);
+    /** Runs queries on the rows under {@code shardKey}, linearizably and without a lock. Cancelling stops costly expressions. */
+    public LoopFuture<ShardResult> read(byte[] shardKey, List<ShardStatement> statements, StatementOptions options) {
+        LoopFuture<ShardResult> result = new LoopFuture<>();
+        PendingRequest.Execute request = new PendingRequest.Execute(result::complete);
+        result.setOperation(request);
         request.shardKeys = List.of(shardKey);
         request.statements.addAll(statements);
         request.setOptions(options);
         dispatcher.submit(shardOf(shardKey), request);
-        return request;
+        return result;
     }
 
     /** Returns a transaction under {@code shardKeys}, which are distinct, ascending and on one shard. */
@@ -58,13 +57,19 @@ public final class ShardClient {
     }
 
     /** Gets an index that covers every write that the shard acknowledged before this call. */
-    public void readPosition(int shardId, Consumer<ShardResult> callback) {
-        submit(shardId, new Operation.ReadPosition(), callback);
+    public LoopFuture<ShardResult> readPosition(int shardId) {
+        return call(shardId, new Operation.ReadPosition());
     }
 
     /** Sends an operation that names no plan. */
     public void submit(int shardId, Operation operation, Consumer<ShardResult> callback) {
         dispatcher.submit(shardId, operation, callback);
+    }
+
+    LoopFuture<ShardResult> call(int shardId, Operation operation) {
+        LoopFuture<ShardResult> result = new LoopFuture<>();
+        submit(shardId, operation, result::complete);
+        return result;
     }
 
     EventLoop loop() {

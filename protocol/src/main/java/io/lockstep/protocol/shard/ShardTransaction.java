@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation.Mode;
+import io.lockstep.runtime.async.LoopFuture;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -70,10 +71,8 @@ public final class ShardTransaction {
     }
 
     /** See {@link Operation.AdoptSchema}. */
-    public void adoptSchema(
-            long catalogVersion, List<Operation.TableReplacement> replacements, Consumer<ShardResult> callback) {
-        client.submit(
-                shardId, new Operation.AdoptSchema(request.transactionId, catalogVersion, replacements), callback);
+    public LoopFuture<ShardResult> adoptSchema(long catalogVersion, List<Operation.TableReplacement> replacements) {
+        return client.call(shardId, new Operation.AdoptSchema(request.transactionId, catalogVersion, replacements));
     }
 
     /** Returns the number of statements in effect, which serves as a savepoint. */

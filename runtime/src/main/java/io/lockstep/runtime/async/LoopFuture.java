@@ -163,6 +163,17 @@ public sealed class LoopFuture<T> implements Cancellable {
         var _ = addStage(StageKind.CALLBACK, callback);
     }
 
+    /** Like {@link #addCallback}, with one callback for each kind of outcome. */
+    public final void addCallbacks(Consumer<? super T> onResult, Consumer<Throwable> onFailure) {
+        addCallback((result, failure) -> {
+            if (failure == null) {
+                onResult.accept(result);
+            } else {
+                onFailure.accept(failure);
+            }
+        });
+    }
+
     @SuppressWarnings("ReferenceEquality") // Only the identical outcome lets a stage share this future.
     private <U> LoopFuture<U> addStage(StageKind kind, Object function) {
         if (outcome == null) {
