@@ -222,6 +222,44 @@ public final class KeyCodec {
         }
     }
 
+    /** Returns the offset after the value at {@code offset}, or {@code end} if the bytes before it are no whole value. */
+    public static int skipValue(byte[] key, int offset, int end, boolean descending) {
+        if (offset >= end) {
+            return end;
+        }
+        int tag = (descending ? ~key[offset] : key[offset]) & 0xFF;
+        int integerBytes = Math.abs(tag - INTEGER_ZERO);
+        return Math.min(
+                end,
+                integerBytes <= Long.BYTES
+                        ? offset + 1 + integerBytes
+                        : skipPayload(key, tag, offset + 1, end, descending));
+    }
+
+    private static int skipPayload(byte[] key, int tag, int start, int end, boolean descending) {
+        int offset = start;
+        switch (tag) {
+            case DOUBLE -> offset += Double.BYTES;
+            case UUID_TAG -> offset += 2 * Long.BYTES;
+            case STRING, DECIMAL_ZERO - 1, DECIMAL_ZERO + 1 -> {
+                byte terminator = (byte) (descending != (tag == DECIMAL_ZERO - 1) ? ~TERMINATOR : TERMINATOR);
+                offset += tag == STRING ? 0 : Integer.BYTES;
+                while (offset < end && key[offset] != terminator) {
+                    offset++;
+                }
+                offset++;
+            }
+            case ARRAY -> {
+                while (offset < end && key[offset] != (byte) (descending ? ~ARRAY_END : ARRAY_END)) {
+                    offset = skipValue(key, offset, end, descending);
+                }
+                offset++;
+            }
+            default -> {}
+        }
+        return offset;
+    }
+
     /** Returns the smallest key above {@code key}. */
     public static byte[] getSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);

@@ -15,6 +15,37 @@ import org.junit.jupiter.api.Test;
 
 class KeyCodecTest {
     @Test
+    void skipsExactlyOneValueOfEachType() {
+        List<Object> values = Arrays.asList(
+                null,
+                true,
+                0L,
+                -300L,
+                Long.MAX_VALUE,
+                1.5,
+                BigDecimal.ZERO,
+                new BigDecimal("-0.25"),
+                new BigDecimal("1e255"),
+                new UUID(0, 0),
+                "a\0b",
+                List.of(2L, "", List.of()));
+        for (Object value : values) {
+            for (boolean descending : List.of(false, true)) {
+                var key = new ByteWriter();
+                KeyCodec.writeValue(key, value, descending, true);
+                int end = key.size();
+                KeyCodec.writeValue(key, "next");
+
+                assertThat(KeyCodec.skipValue(key.array(), 0, key.size(), descending))
+                        .as("%s", value)
+                        .isEqualTo(end);
+                assertThat(KeyCodec.skipValue(key.array(), 0, end - 1, descending))
+                        .isEqualTo(end - 1);
+            }
+        }
+    }
+
+    @Test
     void preservesOrderOfEachType() {
         assertStrictlyOrdered(Long.MIN_VALUE, -65_537L, -257L, -256L, -2L, -1L, 0L, 1L, 255L, 256L, Long.MAX_VALUE);
         assertStrictlyOrdered(

@@ -89,6 +89,7 @@ final class ViewWriter {
         admission.addListener(loop, replicaSet::reconcile);
         cluster.addMetadataListener(loop, replicaSet::reconcile);
         Arena arena = memory.getReclaimer().getArena();
+        arena.getCacheMemory().registerMetrics(runtime.metrics());
         runtime.metrics().gauge("lockstep.view.memory.used.bytes", arena, Arena::getAllocatedBytes);
         runtime.metrics().gauge("lockstep.view.memory.reserved.bytes", arena, Arena::getReservedBytes);
         loop.schedule(CutHistory.TICK_NANOS, this::onTick);

@@ -111,8 +111,8 @@ public final class ViewModel {
                         new Expression.Coalesce(
                                 List.of(getColumn(joined, 9), new Expression.Literal(-1L, SqlType.BIGINT)),
                                 SqlType.BIGINT),
-                        new Expression.Comparison(
-                                ComparisonOperator.EQUAL, getColumn(joined, 2), getColumn(joined, 7))));
+                        new Expression.Comparison(ComparisonOperator.EQUAL, getColumn(joined, 2), getColumn(joined, 7)),
+                        getColumn(joined, 9)));
     }
 
     private static Plan scanTable(int id, SqlType... types) {

@@ -50,6 +50,10 @@ public final class NativeMemory {
         return LONGS.compareAndSet(MEMORY, address, expected, value);
     }
 
+    public static void clear(long address, long length) {
+        MEMORY.asSlice(address, length).fill((byte) 0);
+    }
+
     public static void copy(long sourceAddress, long targetAddress, long length) {
         MemorySegment.copy(MEMORY, sourceAddress, MEMORY, targetAddress, length);
     }

@@ -5,7 +5,6 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.block.BlockCompaction;
 import io.lockstep.storage.block.BlockStore;
 import io.lockstep.storage.block.BlockWrite;
-import io.lockstep.view.memory.Arena;
 import io.lockstep.view.table.BlockTable;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.TableManifest;
@@ -33,7 +32,7 @@ final class CheckpointWrite {
     }
 
     private final BlockStore store;
-    private final Arena arena;
+    private final List<VersionedTable> capturedTables;
     private final StreamPosition position;
     private final List<BlockTable.Capture> captures = new ArrayList<>();
     private final List<Supplier<TableManifest>> manifests = new ArrayList<>();
@@ -43,9 +42,9 @@ final class CheckpointWrite {
     private Phase phase = Phase.WRITING;
 
     /** Captures {@code tables}, which reflect exactly the frames before {@code position}. */
-    CheckpointWrite(BlockStore store, Arena arena, IndexTables tables, StreamPosition position, long firstDiskId) {
+    CheckpointWrite(BlockStore store, IndexTables tables, StreamPosition position, long firstDiskId) {
         this.store = store;
-        this.arena = arena;
+        capturedTables = tables.listTables();
         this.position = position;
         long diskId = firstDiskId;
         for (VersionedTable table : tables.listTables()) {
@@ -109,7 +108,12 @@ final class CheckpointWrite {
             index--;
         }
         BlockTable.Capture capture = captures.get(index);
-        return arena.copyBlock(capture.dirtyHandles()[(int) (diskId - capture.firstDiskId())]);
+        var block = new ByteWriter();
+        capturedTables
+                .get(index)
+                .getBlocks()
+                .writeStoredBlock(capture.dirtyHandles()[(int) (diskId - capture.firstDiskId())], block);
+        return block.toByteArray();
     }
 
     private byte[] copyRootBlock(ByteWriter encoded, long diskId) {

@@ -7,7 +7,6 @@ import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.StreamPosition;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.storage.block.BlockStore;
-import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.ViewHeap;
 import io.lockstep.view.table.IndexTables;
 import java.util.function.Consumer;
@@ -30,7 +29,7 @@ public final class Checkpointer {
     private static final long SLICE_PAUSE_NANOS = MILLISECONDS.toNanos(30);
 
     private final EventLoop loop;
-    private final Arena arena;
+
     private final ViewHeap heap;
     private final Runnable onMemoryReserved;
     private final BlockStore store;
@@ -58,7 +57,6 @@ public final class Checkpointer {
      */
     public Checkpointer(
             EventLoop loop,
-            Arena arena,
             ViewHeap heap,
             BlockStore store,
             FrameLog log,
@@ -67,7 +65,7 @@ public final class Checkpointer {
             LongSupplier bufferBytes,
             Consumer<@Nullable Exception> onWriteFinished) {
         this.loop = loop;
-        this.arena = arena;
+
         this.heap = heap;
         onMemoryReserved = () -> onWriteFinished.accept(null);
         this.store = store;
@@ -164,7 +162,7 @@ public final class Checkpointer {
     }
 
     private void startCheckpoint(StreamPosition position) {
-        var write = new CheckpointWrite(store, arena, tables, position, nextDiskId);
+        var write = new CheckpointWrite(store, tables, position, nextDiskId);
         nextDiskId = write.getNextDiskId();
         phase = CheckpointWrite.Phase.WRITING;
         hasCapturedBlocks = true;

@@ -1,8 +1,9 @@
 package io.lockstep.view.memory;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.memory.NativeMemory;
-import java.lang.ref.Reference;
+import java.util.Objects;
 
 /**
  * Allocates variable-size blocks in native memory. Thread-safe. Any thread may read a block until it
@@ -21,6 +22,7 @@ public final class Arena {
     private static final int CACHE_LINE_BYTES = 64;
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - Long.BYTES;
     private static final long IS_BULK = 2;
+    private static final int CACHE_DIVISOR = 12;
 
     /** Each pool has its own slabs. Blocks that are close together share TLB entries, which makes their cache misses cheaper. */
     public enum Pool {
@@ -29,6 +31,7 @@ public final class Arena {
         BULK
     }
 
+    private final MemoryPool cacheMemory;
     private final SlabPool slabs;
     private final RegionCache compactRegions;
     private final RegionCache bulkRegions;
@@ -40,6 +43,7 @@ public final class Arena {
      */
     public Arena(int slabBytes, long sharingThresholdBytes) {
         this.sharingThresholdBytes = sharingThresholdBytes;
+        cacheMemory = new MemoryPool("view_hash_caches", sharingThresholdBytes / CACHE_DIVISOR);
         slabs = new SlabPool(slabBytes);
         compactRegions = new RegionCache(slabs);
         bulkRegions = new RegionCache(slabs);
@@ -55,18 +59,25 @@ public final class Arena {
     }
 
     /**
-     * Loads the cache lines of a block's first {@code maxBytes} with independent reads, so that their misses overlap
+     * Loads the cache lines of a range of a block, as far as it exists, with independent reads, so that their misses overlap
      * with each other and with those of the next call. The caller must store the result, or the compiler removes them.
      */
-    public static int prefetch(long handle, int maxBytes) {
-        long address = getAddress(handle);
-        long end = address + Math.min((int) (handle >>> ADDRESS_BITS), maxBytes);
+    public static int prefetch(long handle, int from, int to) {
+        long address = getAddress(handle) + Math.max(from, 0);
+        long end = getAddress(handle) + Math.min(getLength(handle), to);
         int sum = 0;
         // This is not a counted loop, which the compiler would split and unroll for long runs.
         for (; address < end; address = (address | (CACHE_LINE_BYTES - 1)) + 1) {
             sum += NativeMemory.getByte(address);
         }
         return sum;
+    }
+
+    /** Like {@link #prefetch} for 64 bytes of a block that is not empty, with no branch to mispredict. */
+    public static int prefetchStart(long handle) {
+        long address = getAddress(handle);
+        return NativeMemory.getByte(address)
+                + NativeMemory.getByte(address + Math.min((int) (handle >>> ADDRESS_BITS), CACHE_LINE_BYTES) - 1);
     }
 
     /** Like {@link #prefetch} for 192 bytes of a block that is not empty, with no branch to mispredict. */
@@ -79,31 +90,26 @@ public final class Arena {
                 + NativeMemory.getByte(address + Math.min(lastOffset, 3 * CACHE_LINE_BYTES));
     }
 
-    /** Copies at most {@code maxBytes} of a block, and returns their count. */
-    public int copyPrefix(long handle, int maxBytes, byte[] target, int offset) {
-        try {
-            int length = Math.min(getLength(handle), maxBytes);
-            NativeMemory.copyToArray(getAddress(handle), target, offset, length);
-            return length;
-        } finally {
-            Reference.reachabilityFence(this);
-        }
+    /** Appends a range of a block to {@code target}. */
+    public static void copyRange(long handle, int offset, int length, ByteWriter target) {
+        Objects.checkFromIndexSize(offset, length, getLength(handle));
+        NativeMemory.copyToArray(getAddress(handle) + offset, target.reserve(length), target.size(), length);
+        target.setSize(target.size() + length);
     }
 
-    /** Appends the first {@code length} bytes of a block to {@code target}. */
-    public void copyTo(long handle, int length, ByteWriter target) {
-        target.setSize(target.size() + copyPrefix(handle, length, target.reserve(length), target.size()));
-    }
-
-    public byte[] copyBlock(long handle) {
-        var block = new ByteWriter(getLength(handle));
-        copyTo(handle, getLength(handle), block);
-        return block.array();
+    /** Returns the greatest length that occupies no more memory than {@code length}. */
+    public static int roundUpLength(int length) {
+        return getRegionSize(length) - HEADER_BYTES;
     }
 
     /** Returns the memory that a block of {@code length} bytes occupies. */
     public static int getRegionSize(int length) {
         return RegionAllocator.roundUpToBin(length + HEADER_BYTES);
+    }
+
+    /** Returns the allowance for blocks that only speed up access to others, and are neither stored nor evicted. */
+    public MemoryPool getCacheMemory() {
+        return cacheMemory;
     }
 
     public long getAllocatedBytes() {
@@ -139,21 +145,6 @@ public final class Arena {
     /** Returns the handle of a new block with undefined content. */
     public synchronized long allocate(Pool pool, int length) {
         return createHandle(pool, length);
-    }
-
-    /** Copies {@code count} ranges of {@code source}, each between two consecutive {@code offsets}, and returns their handles. */
-    public long[] allocateAll(Pool pool, byte[] source, int[] offsets, int count) {
-        long[] handles = new long[count];
-        synchronized (this) {
-            for (int i = 0; i < count; i++) {
-                handles[i] = createHandle(pool, offsets[i + 1] - offsets[i]);
-            }
-        }
-
-        for (int i = 0; i < count; i++) {
-            NativeMemory.copyFromArray(source, offsets[i], getAddress(handles[i]), offsets[i + 1] - offsets[i]);
-        }
-        return handles;
     }
 
     /** Frees blocks that no reader can reach. */

@@ -5,6 +5,7 @@ import io.lockstep.sql.type.AsciiWriter;
 import io.lockstep.sql.type.DateTimes;
 import io.lockstep.sql.type.TypeKind;
 import io.lockstep.storage.RowCodec;
+import io.lockstep.view.table.BlockAccess;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -42,6 +43,9 @@ final class DataRowBatch {
     /** The offset of each row's next field. The caller sets them, and each column advances them. */
     final int[] fieldOffsets = new int[RowBatch.CAPACITY];
 
+    /** For {@link #writeEncodedColumns}, the end of each row's columns. */
+    final int[] fieldEnds = new int[RowBatch.CAPACITY];
+
     private final int[] messageEnds = new int[RowBatch.CAPACITY];
     private final ByteWriter value = new ByteWriter();
 
@@ -51,6 +55,15 @@ final class DataRowBatch {
     private int stride;
     private int rowCount;
     private int columnCount;
+
+    /** Returns the offset after {@code count} encoded columns. */
+    static int skipColumns(byte[] bytes, int offset, int count) {
+        int end = offset;
+        for (int i = 0; i < count; i++) {
+            end += LENGTH_BYTES + Math.max((int) INTS.get(bytes, end), 0);
+        }
+        return end;
+    }
 
     void start(int rows, int columns) {
         rowCount = rows;
@@ -85,6 +98,25 @@ final class DataRowBatch {
             stride = 0;
             messages = new byte[0];
             value.resetAndTrim(MAX_IDLE_STRIDE);
+        }
+    }
+
+    /** Instead of {@link #finish}, appends the columns of one message without its header. */
+    void appendColumns(int row, BlockAccess target) {
+        int start = row * stride + HEADER_BYTES;
+        target.appendBytes(messages, start, messageEnds[row] - start);
+    }
+
+    /** Copies results of {@link #appendColumns}. */
+    void writeEncodedColumns(byte[] bytes) {
+        byte[] target = messages;
+        for (int row = 0, count = rowCount; row < count; row++) {
+            int length = fieldEnds[row] - fieldOffsets[row];
+            if (length > MAX_FIXED_BYTES) {
+                target = reserve(row, length);
+            }
+            copyPadded(bytes, fieldOffsets[row], target, messageEnds[row], length);
+            messageEnds[row] += length;
         }
     }
 
@@ -165,12 +197,7 @@ final class DataRowBatch {
             int valueStart = ends[row] + LENGTH_BYTES;
             ends[row] = valueStart + length;
             INTS.set(target, valueStart - LENGTH_BYTES, RowCodec.isNull(bytes, offset) ? NULL_LENGTH : length);
-            if (length <= SHORT_PAYLOAD_BYTES) {
-                WORDS.set(target, valueStart, (long) WORDS.get(bytes, from));
-                WORDS.set(target, valueStart + Long.BYTES, (long) WORDS.get(bytes, from + Long.BYTES));
-            } else {
-                System.arraycopy(bytes, from, target, valueStart, length);
-            }
+            copyPadded(bytes, from, target, valueStart, length);
         }
     }
 
@@ -238,6 +265,16 @@ final class DataRowBatch {
         return kind == TypeKind.DATE
                 ? AsciiWriter.writeDate(target, offset, value)
                 : AsciiWriter.writeTimestamp(target, offset, value);
+    }
+
+    /** Copies a range, and may copy some more bytes after it. */
+    private static void copyPadded(byte[] source, int from, byte[] target, int to, int length) {
+        if (length <= SHORT_PAYLOAD_BYTES) {
+            WORDS.set(target, to, (long) WORDS.get(source, from));
+            WORDS.set(target, to + Long.BYTES, (long) WORDS.get(source, from + Long.BYTES));
+        } else {
+            System.arraycopy(source, from, target, to, length);
+        }
     }
 
     private static int writeNull(byte[] target, int start) {

@@ -28,7 +28,7 @@ final class GuardedReader implements AutoCloseable {
 
     GuardedReader(EpochReclaimer reclaimer, boolean mayBlock, long memoryLimitBytes, TuningConfig tuning) {
         guard = reclaimer.openGuard();
-        access = new BlockAccess(reclaimer.getArena(), mayBlock, memoryLimitBytes);
+        access = new BlockAccess(mayBlock, memoryLimitBytes);
         scanner = new PageScanner(access, tuning.viewPageEntries());
     }
 

@@ -150,7 +150,7 @@ final class PageScanner {
                 return false;
             }
             entryCount++;
-            long weight = cursor.readWeight();
+            long weight = cursor.getWeight();
             if (weight > 0) {
                 batch.add(cursor, weight);
             }
@@ -242,7 +242,7 @@ final class PageScanner {
     private void throwFirstError(SortedTable errors, byte[] from, byte @Nullable [] to, long cut) {
         cursor.open(errors, from, to, false, cut);
         while (cursor.next()) {
-            if (cursor.readWeight() > 0) {
+            if (cursor.getWeight() > 0) {
                 var encoded = new ByteReader(
                         access.getBytes(), cursor.getRowStart(), cursor.getRowEnd() - cursor.getRowStart());
                 throw new SqlException(ChangeFormat.ERROR_CODEC.read(encoded));

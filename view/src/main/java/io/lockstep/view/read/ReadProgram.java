@@ -1,5 +1,6 @@
 package io.lockstep.view.read;
 
+import com.google.common.collect.Streams;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.view.ReadShape;
 import io.lockstep.protocol.view.RowEncoding;
@@ -18,8 +19,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +38,7 @@ final class ReadProgram {
     /** Takes the row of {@code source} from one member of a lookup table. */
     record Join(int source, int member, boolean isInner) {}
 
-    /** A search by {@code keyFields} in the table that holds lookup {@code lookupIndex}. */
+    /** A search by {@code keyFields} in the table that holds lookup {@code lookupIndex}. No two probes have the same one. */
     record Probe(int lookupIndex, Field[] keyFields, Join[] joins) {}
 
     /** An expression over the combined row, of which it needs {@code inputColumns}, found at {@code inputFields}. */
@@ -45,6 +50,12 @@ final class ReadProgram {
      */
     record Segment(
             int fieldCount, @Nullable Field start, @Nullable Computation computation) {}
+
+    /**
+     * Adjacent segments that are also {@code columnCount} columns, from {@code firstColumn}, of the {@link LookupEncoding} of one
+     * probe.
+     */
+    record Fragment(int lookupIndex, int firstColumn, int columnCount, int segmentCount) {}
 
     final RowEncoding encoding;
     final int columnCount;
@@ -73,6 +84,13 @@ final class ReadProgram {
     final int[] fieldCountsBySource;
 
     final Segment[] segments;
+
+    /** Indexed by {@link Probe#lookupIndex}. Null unless the read does nothing with the probe's rows but send their fields. */
+    final @Nullable LookupEncoding[] lookupEncodings;
+
+    /** Indexed by the first segment of each fragment. */
+    final @Nullable Fragment[] fragments;
+
     private final IndexLayout layout;
 
     ReadProgram(IndexLayout layout, ReadShape shape) {
@@ -108,6 +126,56 @@ final class ReadProgram {
                         .map(Expression::type)
                         .anyMatch(type -> type.isArray() || type.kind() == TypeKind.BYTEA);
         memoryPerRowByte = 1 + 2 * maxFieldCopies * (mayExpand ? 2 : 1);
+        lookupEncodings = new LookupEncoding[layout.lookups().size()];
+        fragments = new Fragment[segments.length];
+        if (encoding instanceof RowEncoding.DataRows dataRows) {
+            Set<Integer> decodedSources = listDecodedSources(outputs);
+            Arrays.stream(stages)
+                    .flatMap(Arrays::stream)
+                    .filter(probe ->
+                            Arrays.stream(probe.joins()).map(Join::source).noneMatch(decodedSources::contains))
+                    .forEach(probe -> compileLookupEncoding(probe, dataRows));
+        }
+    }
+
+    /** Returns the sources with a field that is an operand, a join key, or an array, whose encoding is metered. */
+    private Set<Integer> listDecodedSources(List<Expression> outputs) {
+        Stream<Field> operands = Stream.concat(
+                        Stream.ofNullable(filter), Arrays.stream(segments).map(Segment::computation))
+                .filter(Objects::nonNull)
+                .flatMap(computation -> Arrays.stream(computation.inputFields()));
+        Stream<Field> keys =
+                Arrays.stream(stages).flatMap(Arrays::stream).flatMap(probe -> Arrays.stream(probe.keyFields()));
+        Stream<Field> arrays = outputs.stream()
+                .filter(output -> output.type().isArray())
+                .map(this::findField)
+                .filter(Objects::nonNull);
+        return Streams.concat(operands, keys, arrays).map(Field::source).collect(Collectors.toSet());
+    }
+
+    private void compileLookupEncoding(Probe probe, RowEncoding.DataRows dataRows) {
+        List<Integer> columnIndexes = new ArrayList<>();
+        List<Field> fields = new ArrayList<>();
+        for (int i = 0, column = 0, firstSegment = 0, firstColumn = 0;
+                i < segments.length;
+                column += segments[i++].fieldCount()) {
+            Field start = segments[i].start();
+            if (start == null || Arrays.stream(probe.joins()).noneMatch(join -> join.source() == start.source())) {
+                firstSegment = i + 1;
+                firstColumn = fields.size();
+                continue;
+            }
+            for (int field = 0; field < segments[i].fieldCount(); field++) {
+                columnIndexes.add(column + field);
+                fields.add(new Field(start.source(), start.index() + field));
+            }
+            fragments[firstSegment] =
+                    new Fragment(probe.lookupIndex(), firstColumn, fields.size() - firstColumn, i + 1 - firstSegment);
+        }
+        if (!fields.isEmpty()) {
+            lookupEncodings[probe.lookupIndex()] =
+                    new LookupEncoding(probe, columnIndexes, fields, dataRows, columnEncoders);
+        }
     }
 
     /** Also adds the keys of those lookups to {@code neededColumns}. */

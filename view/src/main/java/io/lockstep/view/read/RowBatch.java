@@ -1,11 +1,14 @@
 package io.lockstep.view.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.read.ReadProgram.Probe;
 import io.lockstep.view.table.BlockAccess;
 import io.lockstep.view.table.IndexTables;
 import io.lockstep.view.table.LookupBatch;
+import io.lockstep.view.table.LookupTable;
 import io.lockstep.view.table.OverflowTable;
 import io.lockstep.view.table.RowCursor;
 import java.util.Arrays;
@@ -19,6 +22,12 @@ final class RowBatch {
     /** A batch of very wide spine rows ends early. */
     private static final int MAX_SPINE_BYTES = 256 << 10;
 
+    /** Encoding the columns of one join key separately pays from this many rows. */
+    private static final int MIN_ENCODED_ROWS = 3;
+
+    /** Wider lookup rows are not worth caching, and are encoded only as far as the page goes. */
+    private static final int MAX_ENCODED_ROW_BYTES = 512;
+
     private static final int[] ALL_ROWS = IntStream.range(0, CAPACITY).toArray();
 
     private final BlockAccess access;
@@ -26,10 +35,18 @@ final class RowBatch {
     private final int[] keyEnds = new int[CAPACITY];
     private final int[] rowEnds = new int[CAPACITY];
     private final long[] weights = new long[CAPACITY];
-    private final int[] keyOffsets = new int[CAPACITY];
+    private final int[] valueStarts = new int[CAPACITY];
+    private final int[] valueEnds = new int[CAPACITY];
+    private final DataRowBatch encodedValues = new DataRowBatch();
 
-    /** One for each {@link Probe} of a stage. */
+    /** The offset of each field of a join key, by row. */
+    private int[][] keyOffsets = {};
+
+    /** Indexed by {@link Probe#lookupIndex}. */
     private LookupBatch[] lookups = {};
+
+    /** Whether a probe has the values of its {@link LookupEncoding} instead of rows. */
+    private boolean[] isEncoded = {};
 
     /** Indexed by {@code source * CAPACITY + row}. */
     private int[] rowOffsets = {};
@@ -46,6 +63,7 @@ final class RowBatch {
         if (rowOffsets.length < program.sourceCount * CAPACITY) {
             rowOffsets = new int[program.sourceCount * CAPACITY];
             lookups = new LookupBatch[program.sourceCount - 1];
+            isEncoded = new boolean[lookups.length];
             Arrays.setAll(lookups, _ -> new LookupBatch(access, CAPACITY));
         }
     }
@@ -82,9 +100,27 @@ final class RowBatch {
         }
     }
 
+    /** Sets the range of {@code fragment} for each of the first {@code count} {@code rows}. Returns false if its probe has rows instead of encoded values. */
+    boolean tryLocateFragment(
+            ReadProgram program, ReadProgram.Fragment fragment, int[] rows, int count, int[] starts, int[] ends) {
+        if (!isEncoded[fragment.lookupIndex()]) {
+            return false;
+        }
+        lookups[fragment.lookupIndex()].locateValues(rows, count, starts, ends);
+        if (fragment.columnCount()
+                < requireNonNull(program.lookupEncodings[fragment.lookupIndex()])
+                        .getColumnCount()) {
+            for (int i = 0; i < count; i++) {
+                starts[i] = DataRowBatch.skipColumns(access.getBytes(), starts[i], fragment.firstColumn());
+                ends[i] = DataRowBatch.skipColumns(access.getBytes(), starts[i], fragment.columnCount());
+            }
+        }
+        return true;
+    }
+
     /** Removes what was appended to the buffer after {@link #tryJoinLookups}. */
     void releaseComputedFields() {
-        access.truncate(joinedBytes);
+        access.setSize(joinedBytes);
     }
 
     @Nullable
@@ -110,7 +146,7 @@ final class RowBatch {
     }
 
     /**
-     * Waits for memory twice per stage, whatever the number of rows and tables: for the slots, then for the buckets.
+     * Waits for memory one to three times per stage, whatever the number of rows and tables.
      * Returns false if the read has missed, or the rows are too large to hold together or exceed the memory limit.
      */
     boolean tryJoinLookups(ReadProgram program, IndexTables tables, long cut) {
@@ -120,29 +156,86 @@ final class RowBatch {
             return false;
         }
         for (Probe[] stage : program.stages) {
-            for (int i = 0; i < stage.length; i++) {
-                addKeys(stage[i].keyFields(), lookups[i]);
+            for (Probe probe : stage) {
+                startProbe(program, probe, tables.getLookup(probe.lookupIndex()), cut);
             }
-            for (int i = 0; i < stage.length; i++) {
-                lookups[i].loadSlots(tables.getLookup(stage[i].lookupIndex()));
+            for (Probe probe : stage) {
+                lookups[probe.lookupIndex()].prefetchBuckets();
             }
-            for (int i = 0; i < stage.length; i++) {
-                lookups[i].prefetchBuckets();
-            }
-            for (int i = 0; i < stage.length; i++) {
-                if (!lookups[i].tryFindRows(tables.getLookup(stage[i].lookupIndex()), cut, nullRowOffset)) {
+            for (Probe probe : stage) {
+                if (!tryFinishProbe(program, probe, tables, cut, nullRowOffset)) {
                     return false;
-                }
-                for (ReadProgram.Join join : stage[i].joins()) {
-                    assignRows(join, lookups[i], nullRowOffset);
-                    if (mayOverflow && !tryLoadOverflowRows(program, tables, join.source())) {
-                        return false;
-                    }
                 }
             }
         }
         joinedBytes = access.getSize();
         return access.fitsMemoryLimit(0);
+    }
+
+    private void startProbe(ReadProgram program, Probe probe, LookupTable table, long cut) {
+        Field[] keyFields = probe.keyFields();
+        if (keyOffsets.length < keyFields.length) {
+            keyOffsets = new int[keyFields.length][CAPACITY];
+        }
+        for (int i = 0; i < keyFields.length; i++) {
+            locateFields(keyFields[i], ALL_ROWS, size, keyOffsets[i]);
+        }
+        LookupBatch keys = lookups[probe.lookupIndex()];
+        keys.setKeys(keyOffsets, keyFields.length, size);
+        LookupEncoding encoding = size < MIN_ENCODED_ROWS ? null : program.lookupEncodings[probe.lookupIndex()];
+        isEncoded[probe.lookupIndex()] = encoding != null;
+        // A single key is usually the page's own, whose bucket is already fetched and changes as often as it is read.
+        if (encoding != null && keys.getKeyCount() > 1 && keys.tryPrefetchSlots(table, encoding.getFormat())) {
+            keys.readSlots(cut);
+        }
+        keys.locateBuckets(table);
+    }
+
+    private boolean tryFinishProbe(ReadProgram program, Probe probe, IndexTables tables, long cut, int nullRowOffset) {
+        LookupTable table = tables.getLookup(probe.lookupIndex());
+        LookupBatch keys = lookups[probe.lookupIndex()];
+        boolean mayOverflow = tables.getOverflow().mayHaveRows();
+        if (!keys.tryFindRows(table, cut, nullRowOffset)) {
+            return false;
+        }
+        if (!isEncoded[probe.lookupIndex()]) {
+            for (ReadProgram.Join join : probe.joins()) {
+                assignRows(join, keys, nullRowOffset);
+                if (mayOverflow && !tryLoadOverflowRows(program, tables, join.source())) {
+                    return false;
+                }
+            }
+            return true;
+        }
+        if (keys.getFoundBytes() > MAX_ENCODED_ROW_BYTES * keys.getKeyCount()
+                || (mayOverflow && hasOverflowRow(program, probe, keys))) {
+            isEncoded[probe.lookupIndex()] = false;
+            keys.markAllUnresolved();
+            keys.locateBuckets(table);
+            return tryFinishProbe(program, probe, tables, cut, nullRowOffset);
+        }
+        if (keys.getUnresolvedCount() > 0) {
+            requireNonNull(program.lookupEncodings[probe.lookupIndex()])
+                    .encodeValues(keys, nullRowOffset, cut, access, encodedValues);
+        }
+        keys.locateValues(ALL_ROWS, size, valueStarts, valueEnds);
+        for (int row = 0; row < size; row++) {
+            if (valueStarts[row] == valueEnds[row]) {
+                weights[row] = 0;
+            }
+        }
+        return true;
+    }
+
+    private boolean hasOverflowRow(ReadProgram program, Probe probe, LookupBatch keys) {
+        for (ReadProgram.Join join : probe.joins()) {
+            for (int i = 0; i < keys.getUnresolvedCount() && program.fieldCountsBySource[join.source()] > 0; i++) {
+                if (OverflowTable.isReference(access.getBytes(), keys.getUnresolvedRowOffset(i, join.member()))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Replaces the references among the rows of {@code source} by the fields that {@code program} reads. */
@@ -158,23 +251,6 @@ final class RowBatch {
             }
         }
         return true;
-    }
-
-    private void addKeys(Field[] keyFields, LookupBatch keys) {
-        if (keyFields.length == 1) {
-            locateFields(keyFields[0], ALL_ROWS, size, keyOffsets);
-            if (keys.trySetIntegerKeys(keyOffsets, size)) {
-                return;
-            }
-        }
-        keys.clearKeys();
-        @Nullable Object[] values = new Object[keyFields.length];
-        for (int row = 0; row < size; row++) {
-            for (int i = 0; i < values.length; i++) {
-                values[i] = readValue(keyFields[i], row);
-            }
-            keys.addKey(values);
-        }
     }
 
     private void assignRows(ReadProgram.Join join, LookupBatch keys, int nullRowOffset) {

@@ -81,6 +81,15 @@ final class RowEncoder {
         dataRows.start(queuedCount, program.columnCount);
         int column = 0;
         for (int i = 0; i < program.segments.length; i++) {
+            ReadProgram.Fragment fragment = program.fragments[i];
+            if (fragment != null
+                    && batch.tryLocateFragment(
+                            program, fragment, queuedRows, queuedCount, dataRows.fieldOffsets, dataRows.fieldEnds)) {
+                dataRows.writeEncodedColumns(access.getBytes());
+                column += fragment.columnCount();
+                i += fragment.segmentCount() - 1;
+                continue;
+            }
             ReadProgram.Segment segment = program.segments[i];
             if (segment.computation() == null) {
                 batch.locateFields(requireNonNull(segment.start()), queuedRows, queuedCount, dataRows.fieldOffsets);

@@ -90,7 +90,6 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
         retentionTask = context.history().createRetentionTask(tables);
         checkpointer = new Checkpointer(
                 context.loop(),
-                context.memory().getReclaimer().getArena(),
                 context.heap(),
                 store.getBlocks(),
                 log,
@@ -241,6 +240,9 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
     }
 
     private void advanceRetention() {
+        if (ticksWithoutRetention > 0) {
+            tables.onTick();
+        }
         for (; ticksWithoutRetention > 0; ticksWithoutRetention--) {
             retentionTask.run();
         }

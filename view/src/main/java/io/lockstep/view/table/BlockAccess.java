@@ -3,19 +3,22 @@ package io.lockstep.view.table;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.memory.Arena;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies blocks into the buffer of one reader, which is inside an epoch guard. A copy costs little beside the cache
+ * Copies the rows of blocks at one cut into the buffer of one reader, which is inside an epoch guard. A copy costs little beside the cache
  * misses that precede it, and all parsing then uses offsets into one bounds-checked array. A reader on an event loop
  * takes evicted blocks only from the page cache. Any other appears empty, and the reader discards its result because
- * {@link #hasMissed}. The same holds for a row that needs more than the reader's memory limit.
+ * {@link #hasMissed}. The same holds for a row that needs more than the reader's memory limit, and for a block whose
+ * writer has been suspended during an edit.
  */
 public final class BlockAccess {
     /** So many bytes after the last block are readable, which lets fields be loaded as whole words. */
@@ -33,9 +36,15 @@ public final class BlockAccess {
     /** Room after a wide row for the small appends that would otherwise double the buffer. */
     private static final int SLACK_BYTES = 32 << 10;
 
-    private static final byte[] EMPTY_BLOCK = BucketCursor.createEmptyBucket();
+    /** Holds what a reader needs that is a few cuts behind. */
+    private static final int FIRST_UNDO_COPY_BYTES = 256;
 
-    private final Arena arena;
+    private static final int UNDO_COPY_GROWTH_FACTOR = 8;
+
+    /** An edit takes far less time than so many attempts. */
+    private static final int MAX_LOCK_ATTEMPTS = 2048;
+
+    private final VersionFilter versions = new VersionFilter();
     private final boolean mayBlock;
     private final long memoryLimitBytes;
     private final long maxLoadedBytes;
@@ -47,12 +56,10 @@ public final class BlockAccess {
     private long requiredMemoryBytes;
     private long workBytes;
     private int loadedBytes;
+    private long lastCut;
 
-    @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
-    private int prefetchSink;
+    public BlockAccess(boolean mayBlock, long memoryLimitBytes) {
 
-    public BlockAccess(Arena arena, boolean mayBlock, long memoryLimitBytes) {
-        this.arena = arena;
         this.mayBlock = mayBlock;
         this.memoryLimitBytes = memoryLimitBytes;
         maxLoadedBytes = Math.min(MAX_LOADED_BYTES, memoryLimitBytes / LOADED_BYTES_DIVISOR);
@@ -131,12 +138,21 @@ public final class BlockAccess {
 
     /** Appends {@code bytes} to the buffer and returns their offset. */
     public int appendBytes(byte[] bytes) {
-        buffer.reserve(bytes.length + PADDING_BYTES);
-        buffer.writeBytes(bytes);
-        return buffer.size() - bytes.length;
+        return appendBytes(bytes, 0, bytes.length);
     }
 
-    public void truncate(int size) {
+    public int appendBytes(byte[] bytes, int offset, int length) {
+        reserve(length);
+        buffer.writeBytes(bytes, offset, length);
+        return buffer.size() - length;
+    }
+
+    /** Returns the buffer's array with room for {@code byteCount} more bytes; follow with {@link #setSize}. */
+    byte[] reserve(int byteCount) {
+        return buffer.reserve(byteCount + PADDING_BYTES);
+    }
+
+    public void setSize(int size) {
         buffer.setSize(size);
     }
 
@@ -158,44 +174,82 @@ public final class BlockAccess {
         return false;
     }
 
-    /** Fetches the first {@code maxBytes} of the block in {@code slot}, if it is resident. */
-    void prefetch(long slot, int maxBytes) {
+    /** Appends the entries that block {@code id}, whose slot the reader has loaded, has at {@code cut}. */
+    void appendEntries(BlockTable table, int id, long slot, long cut) {
         if (slot > 0) {
-            prefetchSink += Arena.prefetch(slot, maxBytes);
+            appendResidentEntries(slot, cut);
+            return;
+        }
+        byte[] stored = loadEvictedBlock(table, id, slot);
+        if (stored != null) {
+            appendStoredEntries(table.getKind().upgradeBlock(stored), cut);
+        } else if (mayBlock) {
+            appendEntries(table, id, table.getSlot(id), cut);
         }
     }
 
-    /** Fetches the first three or four cache lines of the resident blocks among the first {@code count} {@code slots}. */
-    void prefetchSmallBlocks(long[] slots, int count) {
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += slots[i] > 0 ? Arena.prefetchSmall(slots[i]) : 0;
-        }
-        prefetchSink += sum;
+    /** Returns the last cut that had changed the block of the last {@link #appendEntries}. */
+    long getLastCut() {
+        return lastCut;
     }
 
-    /** Appends at most {@code maxBytes} of each block. Copy i lies between {@code offsets} i and i + 1, and is empty for an evicted block. */
-    void appendResidentBlocks(long[] slots, int count, int maxBytes, int[] offsets) {
-        byte[] bytes = buffer.reserve(count * maxBytes + PADDING_BYTES);
-        int size = buffer.size();
-        for (int i = 0; i < count; i++) {
-            offsets[i] = size;
-            size += slots[i] > 0 ? arena.copyPrefix(slots[i], maxBytes, bytes, size) : 0;
+    private void appendResidentEntries(long block, long cut) {
+        int start = buffer.size();
+        int maxUndoBytes = FIRST_UNDO_COPY_BYTES;
+        for (int attempt = 1; !hasMissed; attempt++) {
+            long lockWord = BlockFormat.readLockWord(block);
+            if (BlockFormat.isLocked(lockWord)) {
+                awaitWriter(attempt);
+                continue;
+            }
+            lastCut = BlockFormat.getLastCut(block);
+            int entryBytes = BlockFormat.getEntryBytes(block);
+            appendRange(block, Arena.getLength(block) - entryBytes, entryBytes);
+            boolean hasAllUndoRecords = lastCut > cut && appendUndoRecords(block, maxUndoBytes);
+            if (!BlockFormat.isUnchangedSince(block, lockWord)) {
+                buffer.setSize(start);
+            } else if (lastCut <= cut
+                    || versions.tryRestoreCut(buffer, start, start + entryBytes, hasAllUndoRecords, cut)) {
+                return;
+            } else {
+                maxUndoBytes = IntMath.saturatedMultiply(maxUndoBytes, UNDO_COPY_GROWTH_FACTOR);
+            }
         }
-        offsets[count] = size;
-        buffer.setSize(size);
     }
 
-    /** Appends at most {@code maxBytes} of block {@code id}, whose slot the reader has loaded, and returns its whole length. */
-    int appendBlock(BlockTable table, int id, long slot, int maxBytes) {
-        if (slot <= 0) {
-            return appendEvictedBlock(new DiskBlock(table, id, -slot), maxBytes);
+    /** Appends the last {@code maxBytes} of a block's undo records, and returns whether those are all. */
+    private boolean appendUndoRecords(long block, int maxBytes) {
+        int gapStart = BlockFormat.getGapStart(block);
+        int start = Math.max(BlockFormat.getUndoStart(block), gapStart - maxBytes);
+        appendRange(block, start, gapStart - start);
+        return start == BlockFormat.getUndoStart(block);
+    }
+
+    private void awaitWriter(int attempt) {
+        if (attempt < MAX_LOCK_ATTEMPTS) {
+            Thread.onSpinWait();
+        } else if (mayBlock) {
+            LockSupport.parkNanos(1);
+        } else {
+            hasMissed = true;
         }
-        int length = Arena.getLength(slot);
-        addWork(Math.min(length, maxBytes));
-        buffer.reserve(Math.min(length, maxBytes) + PADDING_BYTES);
-        arena.copyTo(slot, Math.min(length, maxBytes), buffer);
-        return length;
+    }
+
+    private void appendStoredEntries(byte[] block, long cut) {
+        int undoStart = BlockFormat.getUndoStart(block);
+        int gapStart = BlockFormat.getGapStart(block);
+        lastCut = BlockFormat.getLastCut(block);
+        addWork(block.length);
+        int start = appendBytes(block, gapStart, block.length - gapStart);
+        if (lastCut > cut) {
+            versions.tryRestoreCut(buffer, start, appendBytes(block, undoStart, gapStart - undoStart), true, cut);
+        }
+    }
+
+    private void appendRange(long block, int offset, int length) {
+        addWork(length);
+        reserve(length);
+        Arena.copyRange(block, offset, length, buffer);
     }
 
     /** Extends the copy of {@code row} at {@code start} by whole blocks, until it is complete or has {@code minLength}. */
@@ -213,26 +267,35 @@ public final class BlockAccess {
         }
         buffer.reserve(reservedBytes + SLACK_BYTES);
         for (; index < blockCount && !hasMissed; index++) {
-            int id = row.blockIds()[index];
-            appendBlock(table, id, table.getSlot(id), OverflowTable.BLOCK_BYTES);
+            appendOverflowBlock(table, row.blockIds()[index]);
         }
         return !hasMissed;
     }
 
-    private int appendEvictedBlock(DiskBlock block, int maxBytes) {
-        byte[] bytes = loadBlock(block);
+    private void appendOverflowBlock(BlockTable table, int id) {
+        long slot = table.getSlot(id);
+        if (slot > 0) {
+            appendRange(slot, 0, Arena.getLength(slot));
+            return;
+        }
+        byte[] stored = loadEvictedBlock(table, id, slot);
+        if (stored != null) {
+            addWork(stored.length);
+            appendBytes(stored);
+        } else if (mayBlock) {
+            appendOverflowBlock(table, id);
+        }
+    }
+
+    /** Returns null if the read has missed, or, for a reader that may block, if a checkpoint has outdated {@code slot}. */
+    private byte @Nullable [] loadEvictedBlock(BlockTable table, int id, long slot) {
+        byte[] bytes = loadBlock(new DiskBlock(table, id, -slot));
         if (bytes == null && !mayBlock) {
             hasMissed = true;
-            bytes = EMPTY_BLOCK;
         } else if (bytes == null) {
-            long slot = block.table().getSlot(block.id());
-            checkState(slot != -block.diskId(), "stored block %s is missing", block.diskId());
-            return appendBlock(block.table(), block.id(), slot, maxBytes);
+            checkState(table.getSlot(id) != slot, "stored block %s is missing", -slot);
         }
-        addWork(Math.min(bytes.length, maxBytes));
-        buffer.reserve(Math.min(bytes.length, maxBytes) + PADDING_BYTES);
-        buffer.writeBytes(bytes, 0, Math.min(bytes.length, maxBytes));
-        return bytes.length;
+        return bytes;
     }
 
     private byte @Nullable [] loadBlock(DiskBlock block) {

@@ -7,6 +7,7 @@ import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.memory.PaddedLong;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -14,16 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the block ids of one table to memory or to disk. A slot holds an {@link Arena} handle, or the negated disk id of an
- * evicted block. The slot of a removed id is stale. A disk id names one immutable copy of a block. Readers call only
- * {@link #getSlot}.
+ * evicted block. The slot of a removed id is stale. A disk id names one immutable copy of a block. Readers only
+ * load slots.
  */
 public final class BlockTable {
     private static final int MIN_CAPACITY = 4;
     /** The CLOCK hand sets this bit of a handle, which is even, and the next access clears it. */
     private static final long UNREFERENCED = 1;
 
+    /** Marks the handle of a removed block, which only the readers that found its id in the directory may use. */
+    private static final long REMOVED = 4;
+
     /**
-     * What a checkpoint writes for this table. The handles stay allocated until {@link #finishCheckpoint}.
+     * What a checkpoint writes for this table. The blocks stay allocated and unchanged until {@link #finishCheckpoint}.
      *
      * @param diskIds by block id
      * @param dirtyHandles the blocks to write, under consecutive disk ids from {@code firstDiskId}
@@ -32,7 +36,7 @@ public final class BlockTable {
 
     private final EpochReclaimer reclaimer;
     private final Arena arena;
-    private final Arena.Pool pool;
+    private final BlockKind kind;
     private final IntArrayList freeIds = new IntArrayList();
     private final BitSet removedIds = new BitSet();
     private final BitSet dirtyIds = new BitSet();
@@ -57,8 +61,8 @@ public final class BlockTable {
     private long replacedCapturedBytes;
 
     /** Does not use {@code reclaimer} until it has more than {@code capacity} blocks, so any thread may restore a table. */
-    BlockTable(EpochReclaimer reclaimer, Arena.Pool pool, int capacity) {
-        this.pool = pool;
+    BlockTable(EpochReclaimer reclaimer, BlockKind kind, int capacity) {
+        this.kind = kind;
         this.reclaimer = reclaimer;
         this.arena = reclaimer.getArena();
         diskIds = new long[Math.max(capacity, MIN_CAPACITY)];
@@ -70,6 +74,12 @@ public final class BlockTable {
         return accessSlot(getSlotAddress(id));
     }
 
+    /** Like {@link #getSlot}, for any id that was once in use. Returns 0 if it is not in use now. */
+    long findSlot(int id) {
+        long slot = getSlot(id);
+        return slot > 0 && (slot & REMOVED) != 0 ? 0 : slot;
+    }
+
     /** Calls {@link #getSlot} for the first {@code count} values, in a loop that is short enough for the cache misses to overlap. */
     void replaceIdsBySlots(long[] values, int count) {
         long firstAddress = getSlotAddress(0);
@@ -78,7 +88,7 @@ public final class BlockTable {
         }
     }
 
-    /** Loads what {@link #replace} reads besides the slot; see {@link Arena#prefetch}. */
+    /** Loads what an edit reads besides the slot; see {@link Arena#prefetch}. */
     int prefetchState(int id) {
         return Boolean.compare(dirtyIds.get(id), capturedIds.get(id));
     }
@@ -125,20 +135,49 @@ public final class BlockTable {
 
     /** Returns the block with its content in memory, if the disk should hold the same bytes. */
     public @Nullable LoadedBlock findClean(int id) {
-        return isEvictable(id)
-                ? new LoadedBlock(new DiskBlock(this, id, diskIds[id]), arena.copyBlock(getHandle(id)))
-                : null;
+        if (!isEvictable(id)) {
+            return null;
+        }
+        var content = new ByteWriter(Arena.getLength(getHandle(id)));
+        writeStoredBlock(getHandle(id), content);
+        return new LoadedBlock(new DiskBlock(this, id, diskIds[id]), content.toByteArray());
     }
 
-    /** Appends a block to {@code target}, or returns it if it is evicted. */
-    @Nullable
-    DiskBlock copyResident(int id, ByteWriter target) {
-        long slot = getSlot(id);
-        if (slot < 0) {
-            return new DiskBlock(this, id, -slot);
+    /** Appends a block in its form on disk. Any thread may call it for a captured block. */
+    public void writeStoredBlock(long handle, ByteWriter output) {
+        try {
+            kind.writeStoredBlock(handle, output);
+        } finally {
+            Reference.reachabilityFence(arena);
         }
-        arena.copyTo(slot, Arena.getLength(slot), target);
-        return null;
+    }
+
+    BlockKind getKind() {
+        return kind;
+    }
+
+    /** Returns the handle of new memory for a block. */
+    long allocateBlock(int length) {
+        return arena.allocate(kind.pool(), length);
+    }
+
+    long copyToArena(byte[] block, int offset, int length) {
+        return arena.allocate(kind.pool(), block, offset, length);
+    }
+
+    long getAvailableCacheBytes() {
+        return arena.getCacheMemory().getAvailableBytes();
+    }
+
+    /** Returns the handle of new memory for a {@link DirectMappedCache}. */
+    long allocateCache(int length) {
+        arena.getCacheMemory().forceReserve(length);
+        return arena.allocate(Arena.Pool.COMPACT, length);
+    }
+
+    void retireCache(long handle) {
+        arena.getCacheMemory().release(Arena.getLength(handle));
+        retireHandle(handle, false);
     }
 
     /** Returns the handle of new memory for the slots or the directory. */
@@ -154,8 +193,12 @@ public final class BlockTable {
     }
 
     int add(byte[] block, int offset, int length) {
+        return add(copyToArena(block, offset, length));
+    }
+
+    int add(long handle) {
         int id = allocateId();
-        replace(id, block, offset, length);
+        replace(id, handle);
         return id;
     }
 
@@ -166,20 +209,23 @@ public final class BlockTable {
         return id;
     }
 
-    /** Publishes new content for a block that is resident or new. */
-    void replace(int id, byte[] block, int offset, int length) {
-        publishHandle(id, arena.allocate(pool, block, offset, length));
+    /** Returns whether a checkpoint is writing the block, so that it must be replaced instead of edited. */
+    boolean isCaptured(int id) {
+        return capturedIds.get(id);
     }
 
-    /** Like {@link #replace} for {@code count} distinct blocks, whose contents lie between consecutive {@code offsets}. */
-    void replaceAll(int[] ids, byte[] contents, int[] offsets, int count) {
-        long[] handles = arena.allocateAll(pool, contents, offsets, count);
-        for (int i = 0; i < count; i++) {
-            publishHandle(ids[i], handles[i]);
+    /** Precedes an edit of a block that is not captured. Returns whether the block was clean. */
+    boolean markDirty(int id, int length) {
+        boolean wasClean = !dirtyIds.get(id);
+        if (wasClean) {
+            dirtyIds.set(id);
+            dirtyBytes += length;
         }
+        return wasClean;
     }
 
-    private void publishHandle(int id, long handle) {
+    /** Publishes new content for a block. */
+    void replace(int id, long handle) {
         long previous = getHandle(id);
         int length = Arena.getLength(handle);
         setSlot(id, handle);
@@ -194,6 +240,7 @@ public final class BlockTable {
     void remove(int id) {
         if (peekSlot(id) > 0) {
             retire(id, getHandle(id));
+            setSlot(id, getHandle(id) | REMOVED);
         }
         dirtyIds.clear(id);
         removedIds.set(id);
@@ -208,7 +255,11 @@ public final class BlockTable {
     /** Makes a block resident, unless it has been loaded or changed since it was read from {@code diskId}. */
     void install(int id, long diskId, byte[] block) {
         if (hasDiskId(id, diskId) && peekSlot(id) == -diskId) {
-            setSlot(id, arena.allocate(pool, block, 0, block.length));
+            byte[] upgraded = kind.upgradeBlock(block);
+            setSlot(id, copyToArena(upgraded, 0, upgraded.length));
+            if (kind.needsUpgrade(block)) {
+                markDirty(id, upgraded.length);
+            }
         }
     }
 

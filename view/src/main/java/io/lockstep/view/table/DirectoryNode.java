@@ -1,10 +1,8 @@
 package io.lockstep.view.table;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.view.memory.Arena;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /**
  * The format of a node of a {@link Directory}. Every {@code node} parameter is an {@link Arena} handle. The lower bound
@@ -24,51 +22,34 @@ final class DirectoryNode {
     private static final int ITEM_BYTES = 3 * Long.BYTES;
     private static final int LOW_WORD_OFFSET = Long.BYTES;
     private static final int VALUE_OFFSET = 2 * Long.BYTES;
-    private static final byte[] NO_SUFFIX = {};
 
     /** The prefix of a node that a search reads, unless it must compare suffixes. */
     static final int SEARCHED_BYTES = HEADER_BYTES + MAX_ITEMS * ITEM_BYTES;
 
-    /** A lower bound in the form of {@link SearchKey}, and a block id in a leaf or otherwise a child. */
-    record Item(long highWord, long lowWord, byte[] suffix, long value) {
-        static Item of(byte[] lowerBound, long value) {
-            SearchKey key = SearchKey.of(lowerBound);
-            byte[] suffix = key.hasSuffix()
-                    ? Arrays.copyOfRange(lowerBound, SearchKey.WORD_BYTES, lowerBound.length)
-                    : NO_SUFFIX;
-            return new Item(key.highWord(), key.lowWord(), suffix, value);
-        }
-
-        Item withValue(long newValue) {
-            return new Item(highWord, lowWord, suffix, newValue);
-        }
-
-        byte[] getLowerBound() {
-            return SearchKey.restoreBytes(highWord, lowWord, suffix);
-        }
-    }
-
     private DirectoryNode() {}
 
-    static long create(BlockTable blocks, List<Item> items, boolean isLeaf, int generation) {
-        int suffixBytes = 0;
-        for (Item item : items) {
-            suffixBytes += item.suffix().length;
-        }
-        int itemsEnd = HEADER_BYTES + items.size() * ITEM_BYTES;
-        int suffixStart = itemsEnd + (items.size() + 1) * Integer.BYTES;
+    /** Creates a node of {@code count} {@code items} from index {@code from}. */
+    static long create(BlockTable blocks, DirectoryItems items, int from, int count, boolean isLeaf, int generation) {
+        int firstSuffix = items.getSuffixStart(from);
+        int suffixBytes = items.getSuffixStart(from + count) - firstSuffix;
+        int itemsEnd = HEADER_BYTES + count * ITEM_BYTES;
+        int suffixStart = itemsEnd + (count + 1) * Integer.BYTES;
         long node = blocks.allocateIndexBlock(suffixBytes == 0 ? itemsEnd : suffixStart + suffixBytes);
-        NativeMemory.setInt(Arena.getAddress(node), items.size() | (isLeaf ? IS_LEAF : 0));
+        NativeMemory.setInt(Arena.getAddress(node), count | (isLeaf ? IS_LEAF : 0));
         NativeMemory.setInt(Arena.getAddress(node) + Integer.BYTES, generation);
-        for (int i = 0; i < items.size(); i++) {
-            Item item = items.get(i);
+        for (int i = 0; i < count; i++) {
             long address = getItemAddress(node, i);
-            NativeMemory.setLong(address, item.highWord());
-            NativeMemory.setLong(address + LOW_WORD_OFFSET, item.lowWord());
-            NativeMemory.setLong(address + VALUE_OFFSET, item.value());
+            NativeMemory.setLong(address, items.getHighWord(from + i));
+            NativeMemory.setLong(address + LOW_WORD_OFFSET, items.getLowWord(from + i));
+            NativeMemory.setLong(address + VALUE_OFFSET, items.getValue(from + i));
         }
         if (suffixBytes > 0) {
-            writeSuffixes(node, items, suffixStart);
+            for (int i = 0; i <= count; i++) {
+                NativeMemory.setInt(
+                        getSuffixOffsetAddress(node, i), suffixStart + items.getSuffixStart(from + i) - firstSuffix);
+            }
+            NativeMemory.copyFromArray(
+                    items.getSuffixBytes(), firstSuffix, Arena.getAddress(node) + suffixStart, suffixBytes);
         }
         return node;
     }
@@ -83,6 +64,14 @@ final class DirectoryNode {
 
     static int getGeneration(long node) {
         return NativeMemory.getInt(Arena.getAddress(node) + Integer.BYTES);
+    }
+
+    static long getHighWord(long node, int index) {
+        return NativeMemory.getLong(getItemAddress(node, index));
+    }
+
+    static long getLowWord(long node, int index) {
+        return NativeMemory.getLong(getItemAddress(node, index) + LOW_WORD_OFFSET);
     }
 
     static long getValue(long node, int index) {
@@ -115,68 +104,54 @@ final class DirectoryNode {
         return subtractWords(key, node, index) >= 0 && !(key.hasSuffix() && hasEqualWords(key, node, index));
     }
 
-    static List<Item> readItems(long node) {
-        int itemCount = getItemCount(node);
-        boolean hasSuffixes = Arena.getLength(node) > HEADER_BYTES + itemCount * ITEM_BYTES;
-        List<Item> items = new ArrayList<>(itemCount + 1);
-        for (int i = 0; i < itemCount; i++) {
-            long address = getItemAddress(node, i);
-            items.add(new Item(
-                    NativeMemory.getLong(address),
-                    NativeMemory.getLong(address + LOW_WORD_OFFSET),
-                    hasSuffixes ? readSuffix(node, i) : NO_SUFFIX,
-                    NativeMemory.getLong(address + VALUE_OFFSET)));
+    /** Replaces the content of {@code output} by the lower bound of an item. */
+    static void copyLowerBound(long node, int index, ByteWriter output) {
+        output.reset();
+        SearchKey.restoreBytes(getHighWord(node, index), getLowWord(node, index), output);
+        copySuffix(node, index, output);
+    }
+
+    /** Appends what the lower bound of an item has beyond its words. */
+    static void copySuffix(long node, int index, ByteWriter output) {
+        if (Arena.getLength(node) > HEADER_BYTES + getItemCount(node) * ITEM_BYTES) {
+            int offset = getSuffixOffset(node, index);
+            Arena.copyRange(node, offset, getSuffixOffset(node, index + 1) - offset, output);
         }
-        return items;
     }
 
     /** Returns the high half of the two-word difference, which is negative if the key's words are below the item's. */
     private static long subtractWords(SearchKey key, long node, int index) {
-        long address = getItemAddress(node, index);
-        long borrow = (key.lowWord() - NativeMemory.getLong(address + LOW_WORD_OFFSET)) >> 63;
-        return key.highWord() - NativeMemory.getLong(address) + borrow;
+        long borrow = (key.lowWord - getLowWord(node, index)) >> 63;
+        return key.highWord - getHighWord(node, index) + borrow;
     }
 
     private static boolean hasEqualWords(SearchKey key, long node, int index) {
-        long address = getItemAddress(node, index);
-        return ((NativeMemory.getLong(address) ^ key.highWord())
-                        | (NativeMemory.getLong(address + LOW_WORD_OFFSET) ^ key.lowWord()))
-                == 0;
+        return ((getHighWord(node, index) ^ key.highWord) | (getLowWord(node, index) ^ key.lowWord)) == 0;
     }
 
     private static int findFloorBySuffix(long node, SearchKey key, int lastTie) {
         int floor = 0;
         for (int count = lastTie + 1; count > 1; count -= count / 2) {
             int middle = floor + count / 2;
-            if (!hasEqualWords(key, node, middle) || compareSuffix(readSuffix(node, middle), key.bytes()) <= 0) {
+            if (!hasEqualWords(key, node, middle) || compareToSuffix(key, node, middle) >= 0) {
                 floor = middle;
             }
         }
         return floor;
     }
 
-    private static int compareSuffix(byte[] suffix, byte[] key) {
-        return Arrays.compareUnsigned(suffix, 0, suffix.length, key, SearchKey.WORD_BYTES, key.length);
+    private static int compareToSuffix(SearchKey key, long node, int index) {
+        int offset = getSuffixOffset(node, index);
+        return key.compareToMemory(
+                SearchKey.WORD_BYTES, Arena.getAddress(node) + offset, getSuffixOffset(node, index + 1) - offset);
     }
 
-    private static byte[] readSuffix(long node, int index) {
-        long offsetAddress = getItemAddress(node, getItemCount(node)) + (long) index * Integer.BYTES;
-        int offset = NativeMemory.getInt(offsetAddress);
-        byte[] suffix = new byte[NativeMemory.getInt(offsetAddress + Integer.BYTES) - offset];
-        NativeMemory.copyToArray(Arena.getAddress(node) + offset, suffix, 0, suffix.length);
-        return suffix;
+    private static int getSuffixOffset(long node, int index) {
+        return NativeMemory.getInt(getSuffixOffsetAddress(node, index));
     }
 
-    private static void writeSuffixes(long node, List<Item> items, int suffixStart) {
-        long offsetAddress = getItemAddress(node, items.size());
-        int offset = suffixStart;
-        for (Item item : items) {
-            NativeMemory.setInt(offsetAddress, offset);
-            NativeMemory.copyFromArray(item.suffix(), 0, Arena.getAddress(node) + offset, item.suffix().length);
-            offsetAddress += Integer.BYTES;
-            offset += item.suffix().length;
-        }
-        NativeMemory.setInt(offsetAddress, offset);
+    private static long getSuffixOffsetAddress(long node, int index) {
+        return getItemAddress(node, getItemCount(node)) + (long) index * Integer.BYTES;
     }
 
     private static long getItemAddress(long node, int index) {

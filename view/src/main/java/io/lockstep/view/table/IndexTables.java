@@ -61,18 +61,29 @@ public final class IndexTables {
         this.blockSource = blockSource;
         quota = new WriteQuota(blockSource);
         overflow = new OverflowTable(reclaimer, quota, manifests.getLast());
+        boolean isDescending =
+                !layout.keys().isEmpty() && layout.keys().getFirst().descending();
         spine = new SortedTable(
                 reclaimer,
                 quota,
                 manifests.get(0),
-                layout.keys().size() == 1 ? SortedTable.ChunkSize.FOR_ROWS : SortedTable.ChunkSize.FOR_PAGES);
-        rangeErrors = new SortedTable(reclaimer, quota, manifests.get(1), SortedTable.ChunkSize.FOR_PAGES);
-        partitionErrors = new SortedTable(reclaimer, quota, manifests.get(2), SortedTable.ChunkSize.FOR_PAGES);
+                layout.keys().size() == 1 ? BlockKind.ROW_CHUNKS : BlockKind.PAGE_CHUNKS,
+                isDescending);
+        rangeErrors = new SortedTable(reclaimer, quota, manifests.get(1), BlockKind.PAGE_CHUNKS, isDescending);
+        partitionErrors = new SortedTable(reclaimer, quota, manifests.get(2), BlockKind.PAGE_CHUNKS, false);
         List<VersionedTable> restored = new ArrayList<>(List.of(spine, rangeErrors, partitionErrors));
         lookups = new LookupTable[layout.lookups().size()];
         for (List<Integer> group : LookupTable.groupLookups(layout)) {
             var table = new LookupTable(reclaimer, quota, overflow, manifests.get(restored.size()), group);
             restored.add(table);
+            if (!isDescending
+                    && !layout.keys().isEmpty()
+                    && layout.lookups()
+                            .get(group.getFirst())
+                            .referenceColumns()
+                            .equals(List.of(layout.keys().getFirst().column()))) {
+                spine.leadingKeyLookup = table;
+            }
             for (int index : group) {
                 lookups[index] = table;
             }
@@ -191,6 +202,11 @@ public final class IndexTables {
         return hasMore;
     }
 
+    /** Resizes the caches and buffers of the tables by their recent use. Call it about ten times a second. */
+    public void onTick() {
+        tables.forEach(VersionedTable::onTick);
+    }
+
     /** Makes {@code cut} readable. All its changes have been applied. */
     public void publish(long cut) {
         mayHaveErrors = rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;
@@ -230,9 +246,9 @@ public final class IndexTables {
 
     private void queueChange(ChangeReader change, long cut) {
         switch (change.channel()) {
-            case ChangeFormat.SPINE_CHANNEL -> spine.queueChange(change, cut);
+            case ChangeFormat.SPINE_CHANNEL -> spine.queueChange(change, cut, 0);
             case ChangeFormat.ERROR_CHANNEL ->
-                (change.keyLength() == 0 ? partitionErrors : rangeErrors).queueChange(change, cut);
+                (change.keyLength() == 0 ? partitionErrors : rangeErrors).queueChange(change, cut, 0);
             default -> lookups[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL].queueChange(change, cut);
         }
     }

@@ -18,8 +18,13 @@ final class Keys {
         if (key.length - from < Long.BYTES) {
             return getPrefixAtArrayEnd(key, from, to);
         }
-        long prefix = (long) LONGS.get(key, from);
-        return to - from >= Long.BYTES ? prefix : prefix & ~(-1L >>> ((to - from) * Byte.SIZE));
+        return truncatePrefix((long) LONGS.get(key, from), to - from);
+    }
+
+    /** Replaces the bytes after the first {@code length} by zeros. */
+    static long truncatePrefix(long prefix, int length) {
+        int halfBits = Math.min(length, Long.BYTES) * (Byte.SIZE / 2);
+        return prefix & ~(-1L >>> halfBits >>> halfBits);
     }
 
     private static long getPrefixAtArrayEnd(byte[] key, int from, int to) {
@@ -40,11 +45,19 @@ final class Keys {
     /** Returns the hash that selects a bucket. It is part of the stored format. */
     static int hash(byte[] key, int from, int to) {
         return to - from <= Long.BYTES
-                ? hashPacked(getPrefix(key, from, to))
+                ? (int) HashCommon.murmurHash3(getPrefix(key, from, to))
                 : (int) KeyCodec.hash(key, from, to - from);
     }
 
-    static int hashPacked(long key) {
-        return (int) HashCommon.murmurHash3(key);
+    /** Returns the hash for a {@link DirectMappedCache}. For a short key it is the bytes after the tag, so serial ids have consecutive hashes. */
+    static long hashForCache(byte[] key, int from, int to) {
+        if (to - from <= Long.BYTES) {
+            return Long.rotateLeft(getPrefix(key, from, to) << Byte.SIZE, (to - from - 1) * Byte.SIZE);
+        }
+        long hash = 0;
+        for (int offset = from; offset < to; offset += Long.BYTES) {
+            hash = HashCommon.murmurHash3(hash + getPrefix(key, offset, to));
+        }
+        return hash;
     }
 }

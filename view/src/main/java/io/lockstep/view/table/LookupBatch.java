@@ -1,42 +1,39 @@
 package io.lockstep.view.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
+import io.lockstep.view.memory.Arena;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up several keys of a {@link LookupTable} for one reader. Each of {@link #loadSlots}, {@link #prefetchBuckets}
- * and {@link #tryFindRows} handles all keys before the next starts, so that their cache misses overlap.
+ * Looks up several keys of a {@link LookupTable} for one reader. Each step handles all keys before the next starts, so that their
+ * cache misses overlap:
+ *
+ * <ol>
+ *   <li>{@link #setKeys}
+ *   <li>optionally {@link #tryPrefetchSlots} and {@link #readSlots}, which find encoded values in the {@link LookupSlots}
+ *   <li>{@link #locateBuckets}, {@link #prefetchBuckets} and {@link #tryFindRows}, for the keys that are still <em>unresolved</em>
+ *   <li>optionally {@link #setValue} for each of those
+ * </ol>
  */
 public final class LookupBatch {
-    /** Holds the current rows of most buckets. */
-    private static final int FIRST_COPY_BYTES = 256;
 
-    private static final int COPY_GROWTH_FACTOR = 4;
     private static final int RECENT_KEY_COUNT = 128;
 
-    /** The lookups of several rows stop once the buffer exceeds this size, since a hot bucket has a long history. */
+    /** The lookups of several rows stop once the buffer exceeds this size. */
     private static final int MAX_BUFFER_BYTES = 1 << 20;
-    /** A longer copy of a bucket is replaced by the matching rows. */
-    private static final int MAX_RETAINED_BUCKET_BYTES = 64 << 10;
+
+    /** Of a longer copy of a bucket, only the matching row stays in the buffer. */
+    private static final int MAX_RETAINED_BUCKET_BYTES = 1 << 10;
 
     private final BlockAccess access;
-    private final BucketCursor record = new BucketCursor();
-
-    /** The distinct keys are either all results of {@link KeyCodec#packLong}, or all ranges of {@link #encodedKeys}. */
-    private boolean isPacked;
-
-    private final long[] packedKeys;
-    private final ByteWriter encodedKeys = new ByteWriter();
-    private final int[] encodedKeyOffsets;
-    private final int[] hashes;
-    private final long[] slots;
-    private final int[] bucketOffsets;
+    private final EntryCursor entry = new EntryCursor();
 
     /** The index of each row's key, or {@link #nullKeyIndex} for a key that matches nothing. */
     private final int[] keyIndexes;
@@ -46,258 +43,301 @@ public final class LookupBatch {
     /** The index of the last key by hash, to find repeated keys. An element may be left over from an earlier batch. */
     private final byte[] recentKeyIndexes = new byte[RECENT_KEY_COUNT];
 
+    // Indexed by key.
+    private final ByteWriter keys = new ByteWriter();
+    private final int[] keyOffsets;
+    private final long[] cacheHashes;
+    private final long[] slotAddresses;
+    private final long[] slotStates;
+    private final long[] bucketCuts;
+    private final int[] valueStarts;
+    private final int[] valueEnds;
+
+    // Indexed by unresolved key.
+    private final int[] unresolvedKeys;
+    private final int[] bucketHashes;
+    private final long[] bucketSlots;
+
     /** Indexed by {@code keyIndex * memberCount + member}. */
     private int[] rowOffsets = {};
-    /** The end offset of each member's row, for the key that was searched last. */
-    private int[] rowEnds = {};
 
+    private @Nullable LookupSlots slots;
+    private int slotBytes;
     private int rowCount;
     private int keyCount;
+    private int unresolvedCount;
     private int memberCount;
-    private int absentRowOffset;
     private int bucketCount;
+    private int foundBytes;
+    private boolean hasNullKey;
+
+    @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
+    private int prefetchSink;
 
     public LookupBatch(BlockAccess access, int capacity) {
         checkArgument(capacity <= Byte.MAX_VALUE, "capacity %s exceeds %s", capacity, Byte.MAX_VALUE);
         this.access = access;
-        packedKeys = new long[capacity];
-        encodedKeyOffsets = new int[capacity + 1];
-        hashes = new int[capacity];
-        slots = new long[capacity];
-        bucketOffsets = new int[capacity + 1];
-        keyIndexes = new int[capacity];
         nullKeyIndex = capacity;
+        keyIndexes = new int[capacity];
+        keyOffsets = new int[capacity + 1];
+        cacheHashes = new long[capacity];
+        slotAddresses = new long[capacity];
+        slotStates = new long[capacity];
+        bucketCuts = new long[capacity];
+        valueStarts = new int[capacity + 1];
+        valueEnds = new int[capacity + 1];
+        unresolvedKeys = new int[capacity];
+        bucketHashes = new int[capacity];
+        bucketSlots = new long[capacity];
     }
 
-    /** Takes the keys of {@code count} rows from the fields at {@code offsets}. Returns false if one is neither null nor a short integer. */
-    public boolean trySetIntegerKeys(int[] offsets, int count) {
-        byte[] bytes = access.getBytes();
-        long[] keys = packedKeys;
-        int[] keyHashes = hashes;
-        int[] indexes = keyIndexes;
-        byte[] recentIndexes = recentKeyIndexes;
-        int distinctCount = 0;
-        long previousKey = 0;
-        for (int row = 0; row < count; row++) {
-            long key = RowCodec.isLong(bytes, offsets[row])
-                    ? KeyCodec.packLong(RowCodec.readLong(bytes, offsets[row]))
-                    : 0;
-            int index = nullKeyIndex;
-            if (key != 0 && key == previousKey) {
-                index = indexes[row - 1];
-            } else if (key != 0) {
-                int hash = Keys.hashPacked(key);
-                index = recentIndexes[hash & (RECENT_KEY_COUNT - 1)];
-                if (keys[index] != key || index >= distinctCount) {
-                    index = distinctCount++;
-                    recentIndexes[hash & (RECENT_KEY_COUNT - 1)] = (byte) index;
-                    keys[index] = key;
-                    keyHashes[index] = hash;
-                }
-            } else if (!RowCodec.isNull(bytes, offsets[row])) {
-                return false;
-            }
-            indexes[row] = index;
-            previousKey = key;
-        }
-        isPacked = true;
+    /** Takes the keys of {@code count} rows from the buffer. {@code fieldOffsets[i][row]} locates field i of {@code fieldCount}. */
+    public void setKeys(int[][] fieldOffsets, int fieldCount, int count) {
         rowCount = count;
-        keyCount = distinctCount;
+        if (fieldCount > 1 || !trySetIntegerKeys(fieldOffsets[0])) {
+            keys.resetAndTrim();
+            keyCount = 0;
+            hasNullKey = false;
+            for (int row = 0; row < count; row++) {
+                keyIndexes[row] = addKey(fieldOffsets, fieldCount, row);
+            }
+        }
+        markAllUnresolved();
+    }
+
+    /** Returns the number of distinct keys that are not null, or slightly more. */
+    public int getKeyCount() {
+        return keyCount;
+    }
+
+    public void markAllUnresolved() {
+        slotBytes = 0;
+        unresolvedCount = keyCount;
+        for (int i = 0; i < keyCount; i++) {
+            unresolvedKeys[i] = i;
+        }
+    }
+
+    /** Returns false if {@code table} has no slots for {@code format} yet. */
+    public boolean tryPrefetchSlots(LookupTable table, Object format) {
+        LookupSlots found = table.findSlots(format);
+        DirectMappedCache.Slots memory = found == null ? null : found.cache.useSlots();
+        if (memory == null) {
+            return false;
+        }
+        slots = found;
+        slotBytes = memory.slotBytes();
+        for (int i = 0; i < keyCount; i++) {
+            slotAddresses[i] = memory.getAddress(cacheHashes[i]);
+        }
+        int sum = 0;
+        for (int i = 0; i < keyCount; i++) {
+            sum += LookupSlots.prefetch(slotAddresses[i]);
+        }
+        prefetchSink += sum;
         return true;
     }
 
-    /** Precedes the calls of {@link #addKey}. */
-    public void clearKeys() {
-        isPacked = false;
-        rowCount = 0;
-        keyCount = 0;
-    }
-
-    /** Adds the key of the next row. It recognises only a repetition of the previous key. */
-    public void addKey(@Nullable Object[] values) {
-        int start = encodedKeyOffsets[keyCount];
-        encodedKeys.setSize(start);
-        for (Object value : values) {
-            if (value == null) {
-                keyIndexes[rowCount++] = nullKeyIndex;
-                return;
-            }
-            KeyCodec.writeValue(encodedKeys, value);
-        }
-        byte[] bytes = encodedKeys.array();
-        if (keyCount == 0
-                || !Keys.areEqual(bytes, encodedKeyOffsets[keyCount - 1], start, bytes, start, encodedKeys.size())) {
-            hashes[keyCount++] = Keys.hash(bytes, start, encodedKeys.size());
-            encodedKeyOffsets[keyCount] = encodedKeys.size();
-        }
-        keyIndexes[rowCount++] = keyCount - 1;
-    }
-
-    public void loadSlots(LookupTable table) {
-        int count = table.getBucketCount();
-        bucketCount = count;
+    /** Resolves the keys whose slots have their value at {@code cut}, and appends those values to the buffer. */
+    public void readSlots(long cut) {
+        byte[] target = access.reserve(keyCount * slotBytes);
+        byte[] keyBytes = keys.array();
+        int size = access.getSize();
+        int missCount = 0;
         for (int i = 0; i < keyCount; i++) {
-            slots[i] = LookupTable.findBucket(hashes[i], count);
+            long state = LookupSlots.getState(slotAddresses[i]);
+            int length = LookupSlots.tryCopyValue(
+                    slotAddresses[i], slotBytes, state, keyBytes, keyOffsets[i], keyOffsets[i + 1], cut, target, size);
+            if (length >= 0) {
+                valueStarts[i] = size;
+                size += length;
+                valueEnds[i] = size;
+            } else {
+                slotStates[i] = state;
+                unresolvedKeys[missCount++] = i;
+            }
         }
-        table.blocks.replaceIdsBySlots(slots, keyCount);
+        unresolvedCount = missCount;
+        access.setSize(size);
+    }
+
+    public void locateBuckets(LookupTable table) {
+        bucketCount = table.getBucketCount();
+        for (int i = 0; i < unresolvedCount; i++) {
+            int key = unresolvedKeys[i];
+            bucketHashes[i] = Keys.hash(keys.array(), keyOffsets[key], keyOffsets[key + 1]);
+            bucketSlots[i] = LookupTable.findBucket(bucketHashes[i], bucketCount);
+        }
+        table.blocks.replaceIdsBySlots(bucketSlots, unresolvedCount);
     }
 
     public void prefetchBuckets() {
-        access.prefetchSmallBlocks(slots, keyCount);
+        int sum = 0;
+        for (int i = 0; i < unresolvedCount; i++) {
+            sum += bucketSlots[i] > 0 ? Arena.prefetchSmall(bucketSlots[i]) : 0;
+        }
+        prefetchSink += sum;
     }
 
     /**
-     * Appends the rows that the keys have at {@code cut} to the buffer. {@code absentOffset}, which is in the buffer, stands
+     * Appends the rows that the unresolved keys have at {@code cut} to the buffer. {@code absentOffset}, which is in the buffer, stands
      * for no row. Returns false if the rows are too large to look up together.
      */
     public boolean tryFindRows(LookupTable table, long cut, int absentOffset) {
         memberCount = table.memberCount;
-        absentRowOffset = absentOffset;
-        if (rowOffsets.length < (nullKeyIndex + 1) * memberCount) {
-            rowOffsets = new int[(nullKeyIndex + 1) * memberCount];
-            rowEnds = new int[memberCount];
-        }
-        access.appendResidentBlocks(slots, keyCount, FIRST_COPY_BYTES, bucketOffsets);
-        for (int i = readCurrentBuckets(0, cut); i < keyCount; i = readCurrentBuckets(i + 1, cut)) {
+        rowOffsets = Ints.ensureCapacity(rowOffsets, (nullKeyIndex + 1) * memberCount, 0);
+        foundBytes = 0;
+        for (int i = 0; i < unresolvedCount; i++) {
             if (rowCount > 1 && access.getSize() > MAX_BUFFER_BYTES) {
                 return false;
             }
-            searchBucket(table, LookupTable.findBucket(hashes[i], bucketCount), slots[i], i, cut);
+            int bucket = LookupTable.findBucket(bucketHashes[i], bucketCount);
+            searchBucket(table, bucket, bucketSlots[i], unresolvedKeys[i], cut, absentOffset);
+            // A split may have moved the key.
+            for (int next;
+                    (next = LookupTable.findBucket(bucketHashes[i], table.getBucketCount())) != bucket;
+                    bucket = next) {
+                searchBucket(table, next, table.blocks.getSlot(next), unresolvedKeys[i], cut, absentOffset);
+            }
         }
-        if (table.getBucketCount() != bucketCount) {
-            findMovedKeys(table, cut);
+        if (hasNullKey) {
+            Arrays.fill(rowOffsets, nullKeyIndex * memberCount, (nullKeyIndex + 1) * memberCount, absentOffset);
+            unresolvedKeys[unresolvedCount++] = nullKeyIndex;
         }
         return true;
     }
 
-    /** Stores the offset of each row's match in one member from {@code target[start]} on, and returns the lowest one. */
+    /** After {@link #tryFindRows}, this includes the null key. */
+    public int getUnresolvedCount() {
+        return unresolvedCount;
+    }
+
+    /** Returns the size of the rows that {@link #tryFindRows} has found. */
+    public int getFoundBytes() {
+        return foundBytes;
+    }
+
+    public int getUnresolvedRowOffset(int index, int member) {
+        return rowOffsets[unresolvedKeys[index] * memberCount + member];
+    }
+
+    /** Stores the offset of each row's match in one member from {@code target[start]} on, if all keys are unresolved. Returns the lowest one. */
     public int copyRowOffsets(int member, int[] target, int start) {
-        int[] offsets = rowOffsets;
-        int[] indexes = keyIndexes;
-        offsets[nullKeyIndex * memberCount + member] = absentRowOffset;
         int lowestOffset = Integer.MAX_VALUE;
         for (int row = 0; row < rowCount; row++) {
-            target[start + row] = offsets[indexes[row] * memberCount + member];
+            target[start + row] = rowOffsets[keyIndexes[row] * memberCount + member];
             lowestOffset = Math.min(lowestOffset, target[start + row]);
         }
         return lowestOffset;
     }
 
-    /** Reads the copied buckets from {@code firstKeyIndex} on. Returns the index of the first that needs more than its copy, or the key count. */
-    private int readCurrentBuckets(int firstKeyIndex, long cut) {
-        byte[] bytes = access.getBytes();
-        int[] starts = bucketOffsets;
-        for (int i = firstKeyIndex; i < keyCount; i++) {
-            if (starts[i] == starts[i + 1]
-                    || BlockCursor.getLastCut(bytes, starts[i]) > cut
-                    || !tryReadCurrentRows(bytes, starts[i], starts[i + 1], i)) {
-                return i;
-            }
-        }
-        return keyCount;
-    }
-
-    private void findMovedKeys(LookupTable table, long cut) {
-        for (int i = 0; i < keyCount; i++) {
-            int searchedBucket = LookupTable.findBucket(hashes[i], bucketCount);
-            int bucket = LookupTable.findBucket(hashes[i], table.getBucketCount());
-            while (bucket != searchedBucket) {
-                searchBucket(table, bucket, table.blocks.getSlot(bucket), i, cut);
-                searchedBucket = bucket;
-                bucket = LookupTable.findBucket(hashes[i], table.getBucketCount());
-            }
+    /** Makes a range of the buffer the value that an unresolved key has at {@code cut}, and caches it if it is the current one. */
+    public void setValue(int index, int start, int end, long cut) {
+        int key = unresolvedKeys[index];
+        valueStarts[key] = start;
+        valueEnds[key] = end;
+        if (slotBytes > 0 && key != nullKeyIndex && bucketCuts[key] <= cut && !access.hasMissed()) {
+            requireNonNull(slots)
+                    .tryFill(
+                            slotAddresses[key],
+                            slotBytes,
+                            slotStates[key],
+                            keys.array(),
+                            keyOffsets[key],
+                            keyOffsets[key + 1],
+                            bucketCuts[key],
+                            access.getBytes(),
+                            start,
+                            end - start);
         }
     }
 
-    /** Copies ever longer prefixes of a bucket until one has the current rows and the undo records after {@code cut}. */
-    private void searchBucket(LookupTable table, int bucket, long slot, int keyIndex, long cut) {
+    /** Sets the first {@code count} {@code starts} and {@code ends} to the range of the value of each of {@code rows}. */
+    public void locateValues(int[] rows, int count, int[] starts, int[] ends) {
+        for (int i = 0; i < count; i++) {
+            int key = keyIndexes[rows[i]];
+            starts[i] = valueStarts[key];
+            ends[i] = valueEnds[key];
+        }
+    }
+
+    private void searchBucket(LookupTable table, int bucket, long slot, int key, long cut, int absentOffset) {
         int start = access.getSize();
-        for (int maxBytes = FIRST_COPY_BYTES; ; maxBytes = IntMath.saturatedMultiply(maxBytes, COPY_GROWTH_FACTOR)) {
-            int end = start + access.appendBlock(table.blocks, bucket, slot, maxBytes);
-            if (tryReadCurrentRows(access.getBytes(), start, access.getSize(), keyIndex)
-                    && tryUndoChanges(keyIndex, cut, start, end)) {
-                if (access.getSize() - start > MAX_RETAINED_BUCKET_BYTES) {
-                    replaceBucketByRows(keyIndex, start);
-                }
-                return;
-            }
-            checkState(end > access.getSize(), "a record of bucket %s exceeds its length of %s", bucket, end - start);
-            access.truncate(start);
+        access.appendEntries(table.blocks, bucket, slot, cut);
+        bucketCuts[key] = access.getLastCut();
+        byte[] bytes = access.getBytes();
+        entry.open(bytes, start, access.getSize());
+        boolean isFound = entry.findKey(keys.array(), keyOffsets[key], keyOffsets[key + 1]);
+        int rowLength = isFound ? entry.rowEnd - entry.rowStart : 0;
+        int offset = isFound ? entry.rowStart : start;
+        if (access.getSize() - start > MAX_RETAINED_BUCKET_BYTES) {
+            System.arraycopy(bytes, offset, bytes, start, rowLength);
+            access.setSize(start + rowLength);
+            offset = start;
         }
-    }
-
-    /** Keeps the other keys and the undo records, each of which repeats its key, from counting as part of the row. */
-    private void replaceBucketByRows(int keyIndex, int bucketStart) {
-        var rows = new ByteWriter();
+        foundBytes += rowLength;
         for (int member = 0; member < memberCount; member++) {
-            int index = keyIndex * memberCount + member;
-            int offset = rowOffsets[index];
-            if (offset != absentRowOffset) {
-                rowOffsets[index] = bucketStart + rows.size();
-                rows.writeBytes(access.getBytes(), offset, rowEnds[member] - offset);
-            }
+            int length = isFound ? LookupTable.getMemberRowLength(bytes, offset) : -1;
+            offset += LookupTable.MEMBER_HEADER_BYTES;
+            rowOffsets[key * memberCount + member] = length < 0 ? absentOffset : offset;
+            offset += Math.max(length, 0);
         }
-        access.truncate(bucketStart);
-        access.appendBytes(rows.toByteArray());
     }
 
-    /** Returns false if the current rows extend beyond {@code copiedEnd}. */
-    private boolean tryReadCurrentRows(byte[] bytes, int start, int copiedEnd, int keyIndex) {
-        // A local cursor stays in registers.
-        var current = new BucketCursor();
-        current.open(bytes, start);
-        int undoStart = current.getUndoStart();
-        if (undoStart > copiedEnd) {
-            return false;
-        }
-        long packedKey = packedKeys[keyIndex];
-        boolean isFound = false;
-        while (!isFound && current.nextRecord(undoStart)) {
-            isFound = isKey(bytes, current.keyStart, current.keyEnd, packedKey, keyIndex);
-        }
-        int member = 0;
-        do {
-            setRowOffset(keyIndex, member, isFound ? current.skipRow() : BucketCursor.ABSENT);
-            rowEnds[member] = current.position;
-        } while (++member < memberCount);
-        return true;
-    }
-
-    /** Returns false if the copied prefix of the bucket is too short. */
-    private boolean tryUndoChanges(int keyIndex, long cut, int start, int end) {
-        int copiedEnd = access.getSize();
-        record.open(access.getBytes(), start);
-        record.moveBefore(record.getUndoStart());
-        while (record.nextRecord(copiedEnd == end ? end : copiedEnd - BucketCursor.MAX_RECORD_HEADER_BYTES)) {
-            if (record.recordEnd > copiedEnd) {
+    /** Returns false if a key is neither null nor a short, non-negative integer, which is its own {@link Keys#hashForCache}. */
+    private boolean trySetIntegerKeys(int[] offsets) {
+        byte[] bytes = access.getBytes();
+        long[] values = cacheHashes;
+        int count = 0;
+        hasNullKey = false;
+        for (int row = 0; row < rowCount; row++) {
+            int index = nullKeyIndex;
+            if (RowCodec.isLong(bytes, offsets[row])) {
+                long value = RowCodec.readLong(bytes, offsets[row]);
+                index = recentKeyIndexes[(int) value & (RECENT_KEY_COUNT - 1)];
+                if (values[index] != value || index >= count) {
+                    index = count++;
+                    recentKeyIndexes[(int) value & (RECENT_KEY_COUNT - 1)] = (byte) index;
+                    values[index] = value;
+                }
+            } else if (RowCodec.isNull(bytes, offsets[row])) {
+                hasNullKey = true;
+            } else {
                 return false;
             }
-            if (record.readVarLong() <= cut) {
-                return true;
-            }
-            if (isKey(record.bytes, record.keyStart, record.keyEnd, packedKeys[keyIndex], keyIndex)) {
-                int member = record.readVarInt();
-                setRowOffset(keyIndex, member, record.skipRow());
-                rowEnds[member] = record.position;
-            }
+            keyIndexes[row] = index;
         }
-        return copiedEnd == end;
+        keyCount = count;
+        keys.reset();
+        long allBits = 0;
+        for (int i = 0; i < count; i++) {
+            allBits |= values[i];
+            KeyCodec.writeLong(keys, values[i]);
+            keyOffsets[i + 1] = keys.size();
+        }
+        return Long.numberOfLeadingZeros(allBits) >= Byte.SIZE;
     }
 
-    /** No encoded key is a prefix of another, so equal padded prefixes mean equal keys. */
-    private boolean isKey(byte[] bytes, int from, int to, long packedKey, int keyIndex) {
-        return isPacked
-                ? Keys.getPrefix(bytes, from, to) == packedKey
-                : Keys.areEqual(
-                        bytes,
-                        from,
-                        to,
-                        encodedKeys.array(),
-                        encodedKeyOffsets[keyIndex],
-                        encodedKeyOffsets[keyIndex + 1]);
-    }
-
-    private void setRowOffset(int keyIndex, int member, int offset) {
-        rowOffsets[keyIndex * memberCount + member] = offset == BucketCursor.ABSENT ? absentRowOffset : offset;
+    private int addKey(int[][] fieldOffsets, int fieldCount, int row) {
+        int start = keyOffsets[keyCount];
+        keys.setSize(start);
+        for (int i = 0; i < fieldCount; i++) {
+            if (RowCodec.isNull(access.getBytes(), fieldOffsets[i][row])) {
+                hasNullKey = true;
+                return nullKeyIndex;
+            }
+            KeyCodec.writeField(keys, access.getBytes(), fieldOffsets[i][row]);
+        }
+        byte[] bytes = keys.array();
+        long hash = Keys.hashForCache(bytes, start, keys.size());
+        int index = recentKeyIndexes[(int) hash & (RECENT_KEY_COUNT - 1)];
+        if (index >= keyCount
+                || !Keys.areEqual(bytes, keyOffsets[index], keyOffsets[index + 1], bytes, start, keys.size())) {
+            index = keyCount++;
+            recentKeyIndexes[(int) hash & (RECENT_KEY_COUNT - 1)] = (byte) index;
+            cacheHashes[index] = hash;
+            keyOffsets[keyCount] = keys.size();
+        }
+        return index;
     }
 }

@@ -2,41 +2,49 @@ package io.lockstep.view.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps a join key to the rows of all the lookups that use it, its <em>members</em>, so that they share their cache
- * misses; see {@link BucketCursor}. It uses linear hashing: block ids are bucket numbers, and buckets split one by one.
+ * misses. It uses linear hashing: block ids are <em>bucket</em> numbers, and buckets split one by one.
+ *
+ * <pre>
+ * row of an entry   for each member: big-endian short length of its row plus 1, or 0 if it has none; that row
+ * </pre>
  */
-public final class LookupTable extends VersionedTable {
-    private static final double KEYS_PER_BUCKET = 1.5;
+public final class LookupTable extends EntryTable {
 
-    /** A bucket with more undo records is hot: it is vacuumed, and most changes copy the records without parsing them. */
-    private static final int LONG_HISTORY_BYTES = 128;
+    static final int MEMBER_HEADER_BYTES = Short.BYTES;
 
-    private static final int LONG_HISTORY_PRUNE_INTERVAL = 61;
+    private static final int KEYS_PER_BUCKET = 2;
+
+    /** Each change of a key invalidates one slot for each encoding. */
+    private static final int MAX_ENCODING_COUNT = 4;
 
     final int memberCount;
 
     private final int[] membersByLookupIndex;
     private final OverflowTable overflow;
-    private final BucketEditor editor;
-    private final int[] locatedIds = new int[PREFETCH_BATCH_SIZE];
-    private List<LookupChange> pendingChanges = new ArrayList<>();
-    private long changeCount;
+    private final byte[] emptyRow;
+    private final ByteWriter noFences = new ByteWriter(0);
     private volatile int bucketCount;
+    private volatile LookupSlots[] encodings = {};
+    private volatile @Nullable Object requestedFormat;
 
     /** Restores a table whose members are the lookups {@code lookupIndexes}, ascending. */
     LookupTable(
@@ -45,23 +53,21 @@ public final class LookupTable extends VersionedTable {
             OverflowTable overflow,
             TableManifest manifest,
             List<Integer> lookupIndexes) {
-        super(reclaimer, Arena.Pool.COMPACT, quota, manifest);
+        super(reclaimer, BlockKind.ofBuckets(lookupIndexes.size()), quota, manifest);
         this.overflow = overflow;
-
         membersByLookupIndex = IntStream.rangeClosed(0, lookupIndexes.getLast())
                 .map(lookupIndexes::indexOf)
                 .toArray();
         memberCount = lookupIndexes.size();
-        editor = new BucketEditor(memberCount);
+        emptyRow = new byte[memberCount * MEMBER_HEADER_BYTES];
         for (long diskId : manifest.diskIds()) {
             blocks.addEvicted(diskId);
         }
         if (manifest.diskIds().length == 0) {
-            blocks.add(BucketCursor.createEmptyBucket(), 0, BlockCursor.HEADER_BYTES);
+            blocks.add(BlockFormat.createEmptyBlock(), 0, BlockFormat.HEADER_BYTES);
         }
         bucketCount = blocks.getIdLimit();
         BitSet.valueOf(manifest.vacuumBits()).stream().forEach(this::scheduleVacuum);
-        manifest.pendingChanges().forEach(change -> pendingChanges.add(LookupChange.fromPendingChange(change)));
     }
 
     /** Returns the lookups of each table: those with the same reference columns. A table follows those that it depends on. */
@@ -79,17 +85,17 @@ public final class LookupTable extends VersionedTable {
     public Function<long[], TableManifest> captureManifest() {
         long capturedCount = entryCount;
         BitSet vacuumIds = copyVacuumIds();
-        List<LookupChange> changes = List.copyOf(pendingChanges);
-        return diskIds -> new TableManifest(
-                capturedCount,
-                diskIds,
-                new byte[0],
-                vacuumIds.toLongArray(),
-                Lists.transform(changes, LookupChange::toPendingChange));
+        byte[] pendingChanges = changes.copyChanges();
+        return diskIds ->
+                new TableManifest(capturedCount, diskIds, new byte[0], vacuumIds.toLongArray(), pendingChanges);
     }
 
-    int getBucketCount() {
-        return bucketCount;
+    @Override
+    public void close() {
+        for (LookupSlots slots : encodings) {
+            slots.cache.close();
+        }
+        super.close();
     }
 
     static int findBucket(int hash, int count) {
@@ -99,128 +105,178 @@ public final class LookupTable extends VersionedTable {
         return bucket - (highBit & ((count - 1 - bucket) >> (Integer.SIZE - 1)));
     }
 
+    /** Returns the length of the row of the member at {@code offset}, or -1 if it has none. */
+    static int getMemberRowLength(byte[] bytes, int offset) {
+        return ((bytes[offset] << Byte.SIZE) | (bytes[offset + 1] & 0xFF)) - 1;
+    }
+
+    static int skipMember(byte[] bytes, int offset) {
+        return offset + MEMBER_HEADER_BYTES + Math.max(getMemberRowLength(bytes, offset), 0);
+    }
+
+    int getBucketCount() {
+        return bucketCount;
+    }
+
+    /** Returns the slot of the bucket of {@code key}, unless a split is moving it. Thread-safe. */
+    long getBucketSlot(byte[] key) {
+        return blocks.getSlot(findBucket(Keys.hash(key, 0, key.length), bucketCount));
+    }
+
+    /** Returns the slots of {@code format}, which is compared by identity, or else asks the writer for them. Thread-safe. */
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable
+    LookupSlots findSlots(Object format) {
+        for (LookupSlots slots : encodings) {
+            if (slots.format == format) {
+                return slots;
+            }
+        }
+        if (requestedFormat == null) {
+            requestedFormat = format;
+        }
+        return null;
+    }
+
     void queueChange(ChangeReader change, long cut) {
-        recordCut(cut);
-        pendingChanges.add(new LookupChange(
-                cut,
-                membersByLookupIndex[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL],
-                change.payload(),
-                change.keyOffset(),
-                change.keyOffset() + change.keyLength(),
-                change.valueOffset(),
-                change.weight() > 0 ? change.valueLength() : BucketCursor.ABSENT));
+        queueChange(change, cut, membersByLookupIndex[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL]);
+    }
+
+    @Override
+    void onTick() {
+        super.onTick();
+        Object format = requestedFormat;
+        if (format != null && encodings.length < MAX_ENCODING_COUNT && findSlots(format) == null) {
+            encodings = ObjectArrays.concat(encodings, new LookupSlots(format, blocks));
+        }
+        requestedFormat = null;
+        for (LookupSlots slots : encodings) {
+            if (!slots.onTick(entryCount)) {
+                encodings = Arrays.stream(encodings)
+                        .filter(other -> !other.equals(slots))
+                        .toArray(LookupSlots[]::new);
+            }
+        }
+    }
+
+    @Override
+    void locateBatch(int count) {
+        for (int i = 0; i < count; i++) {
+            batchIds[i] = findBucket(hashKey(changes.select(i)), bucketCount);
+        }
+        loadBatchSlots(count);
+    }
+
+    @Override
+    boolean tryApplyChange(int index) {
+        int id = batchIds[index];
+        long block = findWritableBlock(id);
+        if (block == 0) {
+            return false;
+        }
+        EntryCursor change = changes.select(index);
+        editor.open(id, block);
+        boolean isFound = editor.findKey(change);
+        buildEntry(change, changes.getMember(index), changes.isRemoval(index), isFound);
+        editor.replaceEntry(newEntry.array(), 0, newEntry.size(), change.readFirstCut(), retention);
+        entryCount += Integer.signum(newEntry.size()) - (isFound ? 1 : 0);
+        for (LookupSlots slots : encodings) {
+            slots.invalidate(change.bytes, change.keyStart, change.rowStart);
+        }
+        if (changes.isRemoval(index)) {
+            scheduleVacuum(id);
+        } else {
+            trackOverhead(id);
+        }
+        return true;
+    }
+
+    @Override
+    void storeVacuumedBlock(int id) {
+        blocks.replace(id, rewriter.buildBlock(0, rewriter.versionOffsets.size(), noFences, 0, 0));
+    }
+
+    /** A split moves keys only between resident buckets, so it cannot let a change overtake a deferred one. */
+    @Override
+    void rebalanceBlocks() {
+        long targetCount = entryCount / KEYS_PER_BUCKET;
+        for (long block; bucketCount < targetCount && (block = findWritableBlock(getSplitSource(bucketCount))) != 0; ) {
+            splitBucket(block, getSplitSource(bucketCount), bucketCount);
+        }
     }
 
     @Override
     boolean applyPendingChanges() {
-        if (pendingChanges.isEmpty() && bucketCount >= getTargetBucketCount()) {
-            return true;
-        }
-        List<LookupChange> changes = pendingChanges;
-        pendingChanges = new ArrayList<>();
-        // Splits come first, or large buckets would use up every quota and keep growing.
-        splitBuckets();
-        Lists.partition(changes, PREFETCH_BATCH_SIZE).forEach(this::applyBatch);
-        requestSplitSources();
-        finishBatch();
-        return pendingChanges.isEmpty();
-    }
-
-    @Override
-    void releaseBuffers() {
-        editor.releaseBuffers();
-    }
-
-    @Override
-    boolean vacuumBlock(int id) {
-        boolean isResident = copyBlock(id, editor.getSource());
-        if (isResident) {
-            editor.rebuild(_ -> true, retention);
-            storeBucket(id);
-            if (editor.getUndoBytes() > 0 && editor.getLastCut() > retention.horizon()) {
-                scheduleVacuum(id);
-            } else if (editor.getUndoBytes() > 0) {
-                scheduleVacuumAfterPins(id);
-            }
-        }
-        return isResident;
-    }
-
-    private void applyBatch(List<LookupChange> changes) {
-        for (int i = 0; i < changes.size(); i++) {
-            locatedIds[i] = findBucket(changes.get(i).hashKey(), bucketCount);
-        }
-        prefetchBlocks(locatedIds, 0, changes.size());
-        for (int i = 0; i < changes.size(); i++) {
-            applyChange(changes.get(i), locatedIds[i]);
-        }
-        splitBuckets();
-    }
-
-    private void applyChange(LookupChange change, int id) {
-        if (!copyBlock(id, editor.getSource())) {
-            pendingChanges.add(change);
-            return;
-        }
-        boolean prunesLongHistory = ++changeCount % LONG_HISTORY_PRUNE_INTERVAL == 0;
-        entryCount += editor.apply(change, retention, prunesLongHistory ? Integer.MAX_VALUE : LONG_HISTORY_BYTES);
-        storeBucket(id);
-        if (overflow.getEntryCount() > 0) {
-            removeReplacedReference(change.cut());
-        }
-        if (editor.getUndoBytes() > (change.rowLength() == BucketCursor.ABSENT ? 0 : LONG_HISTORY_BYTES)) {
-            scheduleVacuum(id);
-        }
-    }
-
-    private void removeReplacedReference(long cut) {
-        byte[] bucket = editor.getSource().array();
-        int offset = editor.findReplacedRow();
-        if (offset != BucketCursor.ABSENT && OverflowTable.isReference(bucket, offset)) {
-            overflow.removeReference(bucket, offset, cut);
-        }
-    }
-
-    /** A split moves keys only between resident buckets, so it cannot let a change overtake a deferred one. */
-    private void splitBuckets() {
-        while (bucketCount < getTargetBucketCount() && copyBlock(getSplitSource(bucketCount), editor.getSource())) {
-            splitBucket(getSplitSource(bucketCount), bucketCount);
-        }
-    }
-
-    /** Requests all the evicted buckets that must split, so that they are loaded together. */
-    private void requestSplitSources() {
-        splitBuckets();
-        for (int target = bucketCount; target < Math.min(getTargetBucketCount(), 2L * bucketCount); target++) {
+        boolean isComplete = super.applyPendingChanges();
+        rebalanceBlocks();
+        // Requests all the evicted buckets that must split, so that they are loaded together.
+        for (int target = bucketCount;
+                target < Math.min(entryCount / KEYS_PER_BUCKET, 2L * bucketCount) && !quota.isExhausted();
+                target++) {
             if (getSplitSource(target) < bucketCount) {
-                copyBlock(getSplitSource(target), editor.getSource());
+                findWritableBlock(getSplitSource(target));
             }
+        }
+        return isComplete;
+    }
+
+    /** Sets {@link #newEntry} to the entry of the key after {@code change}, or to nothing if no member has a row. */
+    private void buildEntry(EntryCursor change, int member, boolean isRemoval, boolean isFound) {
+        EntryCursor previous = editor.entry;
+
+        byte[] bytes = isFound ? previous.bytes : emptyRow;
+        int rowStart = isFound ? previous.rowStart : 0;
+        int rowEnd = isFound ? previous.rowEnd : emptyRow.length;
+        int memberStart = rowStart;
+        for (int i = 0; i < member; i++) {
+            memberStart = skipMember(bytes, memberStart);
+        }
+        int memberEnd = skipMember(bytes, memberStart);
+        long cut = change.readFirstCut();
+        if (getMemberRowLength(bytes, memberStart) > 0
+                && OverflowTable.isReference(bytes, memberStart + MEMBER_HEADER_BYTES)) {
+            overflow.removeReference(bytes, memberStart + MEMBER_HEADER_BYTES, cut);
+        }
+        int valueLength = change.rowEnd - change.rowStart;
+        int rowLength = memberStart - rowStart + MEMBER_HEADER_BYTES + valueLength + rowEnd - memberEnd;
+        newEntry.reset();
+        EntryCursor.writeHeader(newEntry, change.rowStart - change.keyStart, rowLength, 1, cut);
+        newEntry.writeBytes(change.bytes, change.keyStart, change.rowStart - change.keyStart);
+        newEntry.writeBytes(bytes, rowStart, memberStart - rowStart);
+        newEntry.writeShort(isRemoval ? 0 : valueLength + 1);
+        newEntry.writeBytes(change.bytes, change.rowStart, valueLength);
+        newEntry.writeBytes(bytes, memberEnd, rowEnd - memberEnd);
+        if (isRemoval
+                && Arrays.equals(
+                        newEntry.array(), newEntry.size() - rowLength, newEntry.size(), emptyRow, 0, emptyRow.length)) {
+            newEntry.reset();
+        } else {
+            EntryCursor.writeFirstCut(newEntry, cut);
         }
     }
 
     /** Shrinks the source last, so a reader that misses a moved key then sees the new count and retries. */
-    private void splitBucket(int source, int target) {
-        editor.rebuild(moved -> findBucket(hashKey(moved), target + 1) == target, retention);
-        int id = blocks.add(editor.getOutput().array(), 0, editor.getOutput().size());
+    private void splitBucket(long block, int source, int target) {
+        quota.consume(Arena.getLength(block));
+        rewriter.loadBlock(block, retention);
+        int count = rewriter.versionOffsets.size();
+        int movedCount = 0;
+        for (int i = 0; i < count; i++) {
+            if (findBucket(hashKey(rewriter.selectVersion(i)), target + 1) == target) {
+                IntArrays.swap(rewriter.versionOffsets.elements(), i, movedCount++);
+            }
+        }
+        int id = blocks.add(rewriter.buildBlock(0, movedCount, noFences, 0, 0));
         checkState(id == target, "bucket %s got block id %s", target, id);
         if (isVacuumScheduled(source)) {
             scheduleVacuum(target);
         }
         bucketCount = target + 1;
-        editor.rebuild(kept -> findBucket(hashKey(kept), target + 1) == source, retention);
-        storeBucket(source);
+        blocks.replace(source, rewriter.buildBlock(movedCount, count, noFences, 0, 0));
     }
 
-    private void storeBucket(int id) {
-        stagedBlocks.replace(id, editor.getOutput());
-    }
-
-    private int getTargetBucketCount() {
-        return (int) (entryCount / KEYS_PER_BUCKET);
-    }
-
-    private static int hashKey(BucketCursor record) {
-        return Keys.hash(record.bytes, record.keyStart, record.keyEnd);
+    private static int hashKey(EntryCursor entry) {
+        return Keys.hash(entry.bytes, entry.keyStart, entry.rowStart);
     }
 
     private static int getSplitSource(int newBucket) {

@@ -10,7 +10,6 @@ import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
-import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -44,7 +43,7 @@ public final class OverflowTable extends VersionedTable {
     private volatile boolean mayHaveRows;
 
     OverflowTable(EpochReclaimer reclaimer, WriteQuota quota, TableManifest manifest) {
-        super(reclaimer, Arena.Pool.BULK, quota, manifest);
+        super(reclaimer, BlockKind.OVERFLOW, quota, manifest);
         PrimitiveIterator.OfLong diskIds = Arrays.stream(manifest.diskIds()).iterator();
         for (ByteReader input = new ByteReader(manifest.separators()); input.hasRemaining(); ) {
             HashCode digest = HashCode.fromBytes(input.readLengthPrefixed());
@@ -117,9 +116,6 @@ public final class OverflowTable extends VersionedTable {
     boolean applyPendingChanges() {
         return true;
     }
-
-    @Override
-    void releaseBuffers() {}
 
     @Override
     boolean vacuumBlock(int id) {

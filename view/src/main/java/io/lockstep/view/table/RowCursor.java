@@ -2,6 +2,7 @@ package io.lockstep.view.table;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.Arena;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -13,37 +14,40 @@ import org.jspecify.annotations.Nullable;
 public final class RowCursor {
     private static final int MAX_DEPTH = 12;
     private static final int NO_CHUNK = -1;
-    private static final int MAX_PREFETCHED_CHUNKS = 3;
-    /** After so many empty chunks the next one is opened anyway, which gives the caller an entry at which to stop. */
-    private static final int MAX_SKIPPED_CHUNKS = 1024;
-    /** Skipping a chunk takes about as long as copying this much. */
-    private static final int SKIP_COST_BYTES = 64;
+    /** After so many empty chunks the cursor stops at a <em>marker</em>: an entry of weight 0 at which the caller can end its page. */
+    private static final int MAX_SKIPPED_CHUNKS = 64;
 
-    private static final SearchKey NO_BOUND = SearchKey.of(new byte[0]);
+    /** Finding a chunk empty takes about as long as copying this much. */
+    private static final int SKIP_COST_BYTES = 1024;
 
     private final BlockAccess access;
-    private final ChunkCursor entry = new ChunkCursor();
+    private final EntryCursor entry = new EntryCursor();
+    private final SearchKey from = new SearchKey();
+    private final SearchKey to = new SearchKey();
+    private final ByteWriter resumeKey = new ByteWriter();
     private final long[] pathNodes = new long[MAX_DEPTH];
     private final int[] pathIndexes = new int[MAX_DEPTH];
-    private final long[] prefetchedSlots = new long[MAX_PREFETCHED_CHUNKS];
 
     /** The entries that a reverse scan has yet to visit, relative to the start of the current chunk. */
     private final IntArrayList remainingOffsets = new IntArrayList();
 
     private @Nullable SortedTable table;
-    private SearchKey from = NO_BOUND;
-    private @Nullable SearchKey to;
     private long cut;
+    private boolean hasUpperBound;
     private boolean isReverse;
-    private boolean hasLaterChanges;
 
-    /** Only a scan that has met an invisible row pays for consulting {@link EmptyChunks}. */
-    private boolean hasSkippedRow;
+    /** The handle of the current chunk if the {@link HeadIndex} has found it, so that there is no path yet; otherwise 0. */
+    private long head;
 
+    private int chunkId;
+    private int chunkStart;
     private int leafDepth;
 
     /** The end of the last chunk in the buffer that has a visible row. */
     private int retainedEnd;
+
+    @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
+    private int prefetchSink;
 
     public RowCursor(BlockAccess access) {
         this.access = access;
@@ -53,56 +57,57 @@ public final class RowCursor {
     public void open(
             SortedTable source, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse, long readCut) {
         table = source;
-        from = SearchKey.of(lowerBound);
-        to = upperBound == null ? null : SearchKey.of(upperBound);
+        from.set(lowerBound);
+        hasUpperBound = upperBound != null;
+        if (upperBound != null) {
+            to.set(upperBound);
+        }
         cut = readCut;
         isReverse = reverse;
-        hasSkippedRow = false;
         retainedEnd = 0;
-        int id = descend(source.directory.getRoot(), 0, reverse ? to : from);
-        prefetchChunks(source.blocks, source.maxChunkBytes);
-        openChunk(id);
+        head = 0;
+        if (reverse) {
+            openChunk(descend(source.directory.getRoot(), 0, hasUpperBound ? to : null));
+        } else if (lowerBound.length > 0
+                && source.heads.findLeadingValueEnd(lowerBound, 0, lowerBound.length) == lowerBound.length) {
+            openHead(source, lowerBound);
+        } else {
+            openChunk(descend(source.directory.getRoot(), 0, from));
+        }
         if (!reverse) {
-            entry.seek(from);
-            entry.moveBefore(entry.entryStart);
+            skipEntriesBelowRange();
         }
     }
 
-    /** Moves to the next entry in the range, which may be invisible at the cut. */
+    /** Moves to the next row or marker in the range. */
     public boolean next() {
         if (isReverse) {
             return moveBackward();
         }
         while (!entry.nextEntry()) {
-            if (!openAdjacentChunk()) {
+            if (!(head != 0 ? leaveHead() : openAdjacentChunk())) {
                 return false;
             }
         }
+        retainedEnd = entry.limit;
         return isBelowUpperBound();
     }
 
-    /** Returns the multiplicity of the current row at the cut. */
-    public long readWeight() {
-        long weight = hasLaterChanges ? entry.readWeightAt(cut) : entry.weight;
-        if (weight == 0) {
-            hasSkippedRow = true;
-        } else {
-            retainedEnd = entry.blockEnd;
-        }
-        return weight;
+    /** Returns the multiplicity of the current row, or 0 for a marker. */
+    public long getWeight() {
+        return entry.weight;
     }
 
     /** Removes everything but the current chunk from the buffer, which invalidates all offsets. */
     public void releaseRows() {
-        int start = entry.blockStart;
-        int nextOffset = entry.entryEnd - start;
-        int length = entry.blockEnd - start;
-        if (start > 0) {
-            System.arraycopy(access.getBytes(), start, access.getBytes(), 0, length);
+        int nextOffset = entry.entryEnd - chunkStart;
+        int length = entry.limit - chunkStart;
+        if (chunkStart > 0) {
+            System.arraycopy(access.getBytes(), chunkStart, access.getBytes(), 0, length);
         }
-        access.truncate(length);
-        entry.open(access.getBytes(), 0, length);
-        entry.moveBefore(nextOffset);
+        access.setSize(length);
+        entry.open(access.getBytes(), nextOffset, length);
+        chunkStart = 0;
         retainedEnd = 0;
     }
 
@@ -116,11 +121,11 @@ public final class RowCursor {
     }
 
     public int getRowEnd() {
-        return entry.keyEnd;
+        return entry.rowEnd;
     }
 
     private boolean isBelowUpperBound() {
-        return to == null || entry.compareKey(to) < 0;
+        return !hasUpperBound || entry.compareEntryKey(to) < 0;
     }
 
     private boolean moveBackward() {
@@ -129,22 +134,91 @@ public final class RowCursor {
                 return false;
             }
         }
-        entry.moveBefore(entry.blockStart + remainingOffsets.popInt());
-        entry.nextEntry();
-        return entry.compareKey(from) >= 0;
+        entry.moveTo(chunkStart + remainingOffsets.popInt());
+        retainedEnd = entry.limit;
+        return entry.compareEntryKey(from) >= 0;
+    }
+
+    private void skipEntriesBelowRange() {
+        entry.seek(from);
+        entry.moveBefore(entry.entryStart);
+    }
+
+    /** Opens the chunk in which the rows of the leading key value {@code key} start. */
+    private void openHead(SortedTable source, byte[] key) {
+        long hash = Keys.hashForCache(key, 0, key.length);
+        long bucket = source.leadingKeyLookup == null ? 0 : source.leadingKeyLookup.getBucketSlot(key);
+        long hint = source.heads.findHint(hash);
+        long slot = hint == HeadIndex.NO_HINT ? 0 : source.blocks.findSlot(HeadIndex.getBlockId(hint));
+        prefetchSink += bucket > 0 ? Arena.prefetchSmall(bucket) : 0;
+        if (slot > 0) {
+            int length = Arena.getLength(slot);
+            prefetchSink +=
+                    Arena.prefetchStart(slot) + Arena.prefetch(slot, length - HeadIndex.getEntryBytes(hint), length);
+        }
+        if (slot > 0 && BlockFormat.isWithinFences(slot, from)) {
+            head = slot;
+            copyChunk(HeadIndex.getBlockId(hint), slot);
+        } else {
+            openChunk(descend(source.directory.getRoot(), 0, from));
+            source.heads.putHint(hash, chunkId, entry.limit - chunkStart);
+        }
+    }
+
+    /** Continues after the last entry of the head, through the directory. Returns false if the range ends there. */
+    private boolean leaveHead() {
+        if (hasUpperBound && BlockFormat.compareToUpperFence(head, to) <= 0) {
+            return false;
+        }
+        head = 0;
+        if (entry.limit > chunkStart) {
+            entry.moveBefore(chunkStart);
+            while (entry.entryEnd < entry.limit) {
+                entry.nextEntry();
+            }
+            resumeKey.resetAndTrim();
+            resumeKey.writeBytes(entry.bytes, entry.keyStart, entry.rowEnd - entry.keyStart);
+            resumeKey.writeByte(0);
+            from.set(resumeKey.array(), 0, resumeKey.size());
+        }
+        int id = descend(requireNonNull(table).directory.getRoot(), 0, from);
+        // The ids differ only if the writer has replaced the head meanwhile.
+        if (id != chunkId) {
+            openChunk(id);
+            skipEntriesBelowRange();
+        }
+        return true;
     }
 
     private boolean openAdjacentChunk() {
-        SortedTable source = requireNonNull(table);
-        int skippedCount = 0;
-        for (int id = moveToAdjacentChunk(); id != NO_CHUNK && !access.hasMissed(); id = moveToAdjacentChunk()) {
-            if (!hasSkippedRow || !source.emptyChunks.isEmptyAt(id, cut) || ++skippedCount > MAX_SKIPPED_CHUNKS) {
-                openChunk(id);
+        for (int skippedCount = 0; skippedCount < MAX_SKIPPED_CHUNKS; skippedCount++) {
+            int id = moveToAdjacentChunk();
+            if (id == NO_CHUNK || access.hasMissed()) {
+                return false;
+            }
+            openChunk(id);
+            if (entry.limit > chunkStart) {
                 return true;
             }
             access.addWork(SKIP_COST_BYTES);
         }
-        return false;
+        appendMarker();
+        return true;
+    }
+
+    /** Gives the current chunk, which is empty, a marker whose key is the chunk's lower bound. */
+    private void appendMarker() {
+        var key = new ByteWriter();
+        for (int depth = 0; depth <= leafDepth; depth++) {
+            if (pathIndexes[depth] > 0) {
+                DirectoryNode.copyLowerBound(pathNodes[depth], pathIndexes[depth], key);
+            }
+        }
+        var header = new ByteWriter();
+        EntryCursor.writeHeader(header, key.size(), 0, 0, 0);
+        access.appendBytes(header.array(), 0, header.size());
+        access.appendBytes(key.array(), 0, key.size());
+        openCopiedEntries();
     }
 
     private int moveToAdjacentChunk() {
@@ -166,14 +240,14 @@ public final class RowCursor {
     private boolean isBeyondRange(long node, int index) {
         return isReverse
                 ? DirectoryNode.startsAtOrBelow(node, index + 1, from)
-                : to != null && DirectoryNode.startsAtOrAbove(node, index, to);
+                : hasUpperBound && DirectoryNode.startsAtOrAbove(node, index, to);
     }
 
     /** Moves to the chunk of {@code key} under {@code root}, or without a key to the first one in scan direction. */
     private int descend(long root, int rootDepth, @Nullable SearchKey key) {
         long node = root;
         for (int depth = rootDepth; ; depth++) {
-            access.prefetch(node, DirectoryNode.SEARCHED_BYTES);
+            prefetchSink += Arena.prefetch(node, 0, DirectoryNode.SEARCHED_BYTES);
             int index = key != null
                     ? DirectoryNode.findFloor(node, key)
                     : isReverse ? DirectoryNode.getItemCount(node) - 1 : 0;
@@ -188,35 +262,24 @@ public final class RowCursor {
         }
     }
 
-    /** Fetches the first chunk together with the next ones in the range, until they hold more than a full chunk. */
-    private void prefetchChunks(BlockTable blocks, int maxChunkBytes) {
-        long leaf = pathNodes[leafDepth];
-        int index = pathIndexes[leafDepth];
-        int count = 0;
-        do {
-            prefetchedSlots[count++] = DirectoryNode.getValue(leaf, index);
-            index += isReverse ? -1 : 1;
-        } while (count < MAX_PREFETCHED_CHUNKS
-                && index >= 0
-                && index < DirectoryNode.getItemCount(leaf)
-                && !isBeyondRange(leaf, index));
-        blocks.replaceIdsBySlots(prefetchedSlots, count);
-        for (int i = 0, byteCount = 0; i < count && prefetchedSlots[i] > 0 && byteCount <= maxChunkBytes; i++) {
-            access.prefetch(prefetchedSlots[i], maxChunkBytes);
-            byteCount += Arena.getLength(prefetchedSlots[i]);
-        }
+    private void openChunk(int id) {
+        copyChunk(id, requireNonNull(table).blocks.getSlot(id));
     }
 
-    private void openChunk(int id) {
-        BlockTable blocks = requireNonNull(table).blocks;
-        access.truncate(retainedEnd);
-        access.appendBlock(blocks, id, blocks.getSlot(id), Integer.MAX_VALUE);
-        entry.open(access.getBytes(), retainedEnd, access.getSize());
-        hasLaterChanges = entry.getLastCut() > cut;
+    private void copyChunk(int id, long slot) {
+        chunkId = id;
+        chunkStart = retainedEnd;
+        access.setSize(chunkStart);
+        access.appendEntries(requireNonNull(table).blocks, id, slot, cut);
+        openCopiedEntries();
+    }
+
+    private void openCopiedEntries() {
+        entry.open(access.getBytes(), chunkStart, access.getSize());
         if (isReverse) {
             remainingOffsets.clear();
             while (entry.nextEntry() && isBelowUpperBound()) {
-                remainingOffsets.push(entry.entryStart - entry.blockStart);
+                remainingOffsets.push(entry.entryStart - chunkStart);
             }
         }
     }

@@ -1,77 +1,67 @@
 package io.lockstep.view.table;
 
-import com.google.common.collect.Lists;
-import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
-import io.lockstep.view.table.DirectoryNode.Item;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** A sorted multiset of rows in chunks of consecutive entries; see {@link ChunkCursor}. Any number of rows may share an index key. */
-public final class SortedTable extends VersionedTable {
+/** A sorted multiset of rows in <em>chunks</em>, which are blocks of consecutive entries. Any number of rows may share an index key. */
+public final class SortedTable extends EntryTable {
 
-    /** A chunk is vacuumed when more than one in this many of its bytes are dead. Fewer stay until it is full. */
-    private static final int DEAD_BYTES_DIVISOR = 4;
+    /** Above every index key, because no value starts with this byte. */
+    private static final int MAX_KEY_BYTE = 0xFF;
 
-    private static final int SHORT_SEPARATOR_BYTES = 128;
+    private static final int MIN_ENTRY_BYTES = 16;
 
-    private static final int CHUNK_BYTES_PER_SEPARATOR_BYTE = 8;
-    private static final int MAX_UNSPLIT_BYTES = 512 << 10;
-
-    /** Reads and writes fetch whole chunks, so the best size depends on how much is read at once; see journal/view-hot-paths.md. */
-    enum ChunkSize {
-        FOR_ROWS(512, Arena.Pool.COMPACT),
-        FOR_PAGES(1536, Arena.Pool.BULK);
-
-        private final int maxBytes;
-        private final Arena.Pool pool;
-
-        ChunkSize(int maxBytes, Arena.Pool pool) {
-            this.maxBytes = maxBytes;
-            this.pool = pool;
-        }
-    }
-
-    final EmptyChunks emptyChunks = new EmptyChunks();
     final Directory directory;
-    final int maxChunkBytes;
+    final HeadIndex heads;
 
-    /** A split makes chunks of about this size or less. */
-    private final int splitChunkBytes;
+    /** A chunk splits when its current entries exceed this size. */
+    final int maxEntryBytes;
 
-    private final ChunkEditor editor = new ChunkEditor();
-    private final ChunkCursor entry = new ChunkCursor();
-    private final ByteWriter splitChunk = new ByteWriter();
-    private final SearchKey[] locatedKeys = new SearchKey[PREFETCH_BATCH_SIZE];
-    private final long[] locatedIds = new long[PREFETCH_BATCH_SIZE];
-    private List<RowChange> pendingChanges = new ArrayList<>();
+    /** The lookup that joins on the leading key, if any. A read fetches its bucket together with the head. */
+    @Nullable
+    LookupTable leadingKeyLookup;
+
+    private final SearchKey[] batchKeys = new SearchKey[ChangeQueue.BATCH_SIZE];
+    private final long[] batchHashes = new long[ChangeQueue.BATCH_SIZE];
+    private final int[] leadingValueEnds = new int[ChangeQueue.BATCH_SIZE];
+    private final int[] unlocatedIndexes = new int[ChangeQueue.BATCH_SIZE];
+    private final SearchKey scratchKey = new SearchKey();
+    private final DirectoryItems newChunks = new DirectoryItems();
+    private final ByteWriter lowerBound = new ByteWriter(0);
+    private final ByteWriter upperBound = new ByteWriter(0);
+    private final ByteWriter fences = new ByteWriter(0);
+    private ChunkSplitter splitter;
     private int chunkCount;
 
-    SortedTable(EpochReclaimer reclaimer, WriteQuota quota, TableManifest manifest, ChunkSize chunkSize) {
-        super(reclaimer, chunkSize.pool, quota, manifest);
-        maxChunkBytes = chunkSize.maxBytes;
-        splitChunkBytes = maxChunkBytes * 7 / 8;
-        List<Item> chunks = new ArrayList<>();
-        ByteReader separators = new ByteReader(manifest.separators());
+    SortedTable(
+            EpochReclaimer reclaimer,
+            WriteQuota quota,
+            TableManifest manifest,
+            BlockKind kind,
+            boolean isLeadingKeyDescending) {
+        super(reclaimer, kind, quota, manifest);
+        maxEntryBytes = kind.maxEntryBytes();
+        heads = new HeadIndex(blocks, isLeadingKeyDescending);
+        splitter = new ChunkSplitter(heads, maxEntryBytes);
+        Arrays.setAll(batchKeys, _ -> new SearchKey());
+        var chunks = new DirectoryItems();
+        var separators = new ByteReader(manifest.separators());
         for (long diskId : manifest.diskIds()) {
-            chunks.add(Item.of(separators.readLengthPrefixed(), blocks.addEvicted(diskId)));
+            chunks.add(scratchKey.set(separators.readLengthPrefixed()), blocks.addEvicted(diskId));
         }
-        if (chunks.isEmpty()) {
-            chunks.add(
-                    Item.of(new byte[0], blocks.add(new byte[BlockCursor.HEADER_BYTES], 0, BlockCursor.HEADER_BYTES)));
+        if (chunks.size() == 0) {
+            chunks.add(scratchKey, blocks.add(BlockFormat.createEmptyBlock(), 0, BlockFormat.HEADER_BYTES));
         }
-        directory = new Directory(blocks, chunks);
         chunkCount = chunks.size();
+        directory = new Directory(blocks, chunks);
         BitSet.valueOf(manifest.vacuumBits()).stream().forEach(this::scheduleVacuum);
-        manifest.pendingChanges()
-                .forEach(change -> queueChange(change.cut(), change.keyAndRow(), change.keyLength(), change.weight()));
     }
 
     @Override
@@ -79,234 +69,201 @@ public final class SortedTable extends VersionedTable {
         Directory.Snapshot snapshot = directory.takeSnapshot();
         long capturedCount = entryCount;
         BitSet vacuumIds = copyVacuumIds();
-        List<RowChange> changes = List.copyOf(pendingChanges);
+        byte[] pendingChanges = changes.copyChanges();
         return diskIds -> {
             LongArrayList orderedDiskIds = new LongArrayList(diskIds.length);
             BitSet vacuumIndexes = new BitSet();
             ByteWriter separators = new ByteWriter();
-            snapshot.forEachChunk(chunk -> {
-                vacuumIndexes.set(orderedDiskIds.size(), vacuumIds.get((int) chunk.value()));
-                orderedDiskIds.add(diskIds[(int) chunk.value()]);
-                separators.writeLengthPrefixed(chunk.getLowerBound());
+            snapshot.forEachChunk((bound, id) -> {
+                vacuumIndexes.set(orderedDiskIds.size(), vacuumIds.get(id));
+                orderedDiskIds.add(diskIds[id]);
+                separators.writeLengthPrefixed(bound.array(), 0, bound.size());
             });
             return new TableManifest(
                     capturedCount,
                     orderedDiskIds.toLongArray(),
                     separators.toByteArray(),
                     vacuumIndexes.toLongArray(),
-                    Lists.transform(changes, RowChange::toPendingChange));
+                    pendingChanges);
         };
     }
 
     @Override
     public void close() {
+        heads.close();
         directory.close();
         super.close();
     }
 
-    void queueChange(ChangeReader change, long cut) {
-        byte[] key = new byte[change.keyLength() + change.valueLength()];
-        System.arraycopy(change.payload(), change.keyOffset(), key, 0, change.keyLength());
-        System.arraycopy(change.payload(), change.valueOffset(), key, change.keyLength(), change.valueLength());
-        queueChange(cut, key, change.keyLength(), change.weight());
-    }
-
-    private void queueChange(long cut, byte[] key, int indexKeyLength, long weight) {
-        recordCut(cut);
-        pendingChanges.add(new RowChange(cut, SearchKey.of(key), indexKeyLength, weight));
+    @Override
+    void onTick() {
+        super.onTick();
+        if (chunkCount > 1) {
+            heads.onTick((long) chunkCount * maxEntryBytes / MIN_ENTRY_BYTES);
+        } else {
+            heads.close();
+        }
     }
 
     @Override
-    boolean applyPendingChanges() {
-        if (pendingChanges.isEmpty()) {
-            return true;
+    void locateBatch(int count) {
+        for (int i = 0; i < count; i++) {
+            EntryCursor change = changes.select(i);
+            batchKeys[i].set(change.bytes, change.keyStart, change.rowEnd);
+            leadingValueEnds[i] = heads.findLeadingValueEnd(change.bytes, change.keyStart, change.rowStart);
+            batchHashes[i] = Keys.hashForCache(change.bytes, change.keyStart, leadingValueEnds[i]);
         }
-        List<RowChange> changes = pendingChanges;
-        pendingChanges = new ArrayList<>();
-        // The sort is stable, so the changes of one row stay in the order of their cuts.
-        changes.sort((left, right) -> left.key().compareTo(right.key()));
-        int[] ids = new int[changes.size()];
-        int[] runStarts = new int[changes.size() + 1];
-        int runCount = locateRuns(changes, ids, runStarts);
-        for (int run = 0; run < runCount; run++) {
-            if (run % PREFETCH_BATCH_SIZE == 0) {
-                prefetchBlocks(ids, run, Math.min(runCount, run + PREFETCH_BATCH_SIZE));
+        for (int i = 0; i < count; i++) {
+            batchIds[i] = HeadIndex.getBlockId(heads.findHint(batchHashes[i]));
+        }
+        loadBatchSlots(count);
+        int unlocatedCount = 0;
+        for (int i = 0; i < count; i++) {
+            if (batchSlots[i] <= 0 || !BlockFormat.isWithinFences(batchSlots[i], batchKeys[i])) {
+                unlocatedIndexes[unlocatedCount++] = i;
             }
-            applyRun(ids[run], changes, runStarts[run], runStarts[run + 1]);
         }
-        finishBatch();
-        return pendingChanges.isEmpty();
+        if (unlocatedCount > 0) {
+            directory.findBlockIds(batchKeys, unlocatedIndexes, unlocatedCount, batchIds);
+            loadBatchSlots(count);
+        }
     }
 
     @Override
-    void releaseBuffers() {
-        editor.releaseBuffers();
-        entry.releaseBlock();
-        splitChunk.resetAndTrim(ChunkEditor.MAX_IDLE_BUFFER_BYTES);
-    }
-
-    @Override
-    boolean vacuumBlock(int id) {
-        if (!copyBlock(id, editor.getChunk())) {
+    boolean tryApplyChange(int index) {
+        SearchKey key = batchKeys[index];
+        // An earlier change of the batch may have split or removed the chunk.
+        int id = blocks.findSlot(batchIds[index]) != 0 ? batchIds[index] : directory.findBlockId(key);
+        long block = findWritableBlock(id);
+        if (block == 0) {
             return false;
         }
-        openChunk(editor.getChunk());
-        if (entry.nextEntry()) {
-            SearchKey coveredKey = SearchKey.of(Arrays.copyOfRange(entry.bytes, entry.keyStart, entry.keyEnd));
-            entryCount += editor.prune(retention);
-            if (needsVacuum(editor.getPinnedDeadBytes(), editor.getChunk())) {
-                scheduleVacuumAfterPins(id);
-            }
-            storeOrRemoveChunk(id, coveredKey);
+        boolean isHead =
+                BlockFormat.isWithinFences(block, scratchKey.set(key.bytes, key.from, leadingValueEnds[index]));
+        editor.open(id, block);
+        editEntry(changes.select(index), changes.isRemoval(index), editor.seek(key));
+        if (isHead) {
+            heads.putHint(batchHashes[index], id, editor.getEntryBytes());
+        }
+        if (editor.getEntryBytes() > maxEntryBytes
+                || (editor.wasCopied() && editor.getUndoBytes() > ChunkSplitter.MAX_UNDO_BYTES)) {
+            rewriter.loadBlock(blocks.getSlot(id), retention);
+            storeRewrittenChunk(id, key, editor.wasAtFront() ? maxEntryBytes / 4 : 0);
+        } else if (editor.getEntryBytes() + editor.getUndoBytes() == 0) {
+            removeEmptyChunk(id, key);
+        } else if (editor.getUndoBytes() > 0 || changes.isRemoval(index)) {
+            trackOverhead(id);
         }
         return true;
     }
 
-    /**
-     * Divides sorted changes into runs with one chunk each, and returns their count. Applying a run outdates no other,
-     * because the range of a chunk never shrinks.
-     */
-    private int locateRuns(List<RowChange> changes, int[] ids, int[] runStarts) {
-        int runCount = 0;
-        for (int first = 0; first < changes.size(); first += PREFETCH_BATCH_SIZE) {
-            int count = Math.min(PREFETCH_BATCH_SIZE, changes.size() - first);
-            for (int i = 0; i < count; i++) {
-                locatedKeys[i] = changes.get(first + i).key();
-            }
-            directory.findBlockIds(locatedKeys, count, locatedIds);
-            for (int i = 0; i < count; i++) {
-                if (runCount == 0 || ids[runCount - 1] != locatedIds[i]) {
-                    ids[runCount] = (int) locatedIds[i];
-                    runStarts[runCount++] = first + i;
-                }
-            }
+    @Override
+    void storeVacuumedBlock(int id) {
+        EntryCursor version = rewriter.selectAnyVersion();
+        if (version != null) {
+            storeRewrittenChunk(id, batchKeys[0].set(version.bytes, version.keyStart, version.rowEnd), 0);
         }
-        runStarts[runCount] = changes.size();
-        return runCount;
     }
 
-    private void applyRun(int id, List<RowChange> changes, int from, int to) {
-        if (!copyBlock(id, editor.getChunk())) {
-            pendingChanges.addAll(changes.subList(from, to));
+    @Override
+    void trimBuffers(int maxBytes) {
+        super.trimBuffers(maxBytes);
+        for (SearchKey key : batchKeys) {
+            if (key.bytes.length > maxBytes) {
+                key.clear();
+            }
+        }
+        scratchKey.clear();
+        lowerBound.resetAndTrim(maxBytes);
+        upperBound.resetAndTrim(maxBytes);
+        if (splitter.getVersionCount() > maxBytes / (2 * MIN_ENTRY_BYTES)) {
+            splitter = new ChunkSplitter(heads, maxEntryBytes);
+        }
+    }
+
+    private void editEntry(EntryCursor change, boolean isRemoval, boolean isFound) {
+        long cut = change.readFirstCut();
+        if (!isFound && !isRemoval) {
+            entryCount++;
+            editor.replaceEntry(change.bytes, change.entryStart, change.entryEnd, cut, retention);
             return;
         }
-        entryCount += editor.merge(changes, from, to, retention);
-        SearchKey coveredKey = changes.get(from).key();
-        if (editor.getChunk().size() > maxChunkBytes) {
-            entryCount += editor.prune(retention);
-            if (editor.getChunk().size() > splitChunkBytes) {
-                replaceChunk(id, coveredKey, splitEditedChunk());
-                return;
-            }
+        long addedWeight = isRemoval ? -change.weight : change.weight;
+        long weight = (isFound ? editor.entry.weight : 0) + addedWeight;
+        if (weight < 0) {
+            throw new IllegalStateException(
+                    "a change of weight %s at cut %s leaves weight %s".formatted(addedWeight, cut, weight));
         }
-        storeOrRemoveChunk(id, coveredKey);
+        newEntry.reset();
+        if (weight > 0) {
+            change.writeVersion(newEntry, weight, cut);
+        }
+        editor.replaceEntry(newEntry.array(), 0, newEntry.size(), cut, retention);
     }
 
-    private void storeOrRemoveChunk(int id, SearchKey coveredKey) {
-        ByteWriter chunk = editor.getChunk();
-        if (chunk.size() == BlockCursor.HEADER_BYTES && chunkCount > 1) {
-            replaceChunk(id, coveredKey, List.of());
+    /** Replaces the chunk of {@code coveredKey} by the versions in {@link #rewriter}, in as many chunks as they need. */
+    private void storeRewrittenChunk(int id, SearchKey coveredKey, int firstGapBytes) {
+        if (rewriter.versionOffsets.isEmpty()) {
+            removeEmptyChunk(id, coveredKey);
+            return;
+        }
+        IntArrayList partEnds = splitter.splitChunk(rewriter);
+        lowerBound.reset();
+        upperBound.reset();
+        upperBound.writeByte(MAX_KEY_BYTE);
+        directory.copyBounds(coveredKey, lowerBound, upperBound);
+        scratchKey.set(lowerBound.array(), 0, lowerBound.size());
+        if (partEnds.size() == 1) {
+            blocks.replace(id, buildChunk(scratchKey, 0, partEnds.getInt(0), firstGapBytes));
+            return;
+        }
+        newChunks.clear();
+        for (int part = 0, from = 0; part < partEnds.size(); from = partEnds.getInt(part++)) {
+            if (part > 0) {
+                scratchKey.set(rewriter.getBytes(), splitter.getSeparatorStart(from), splitter.getSeparatorEnd(from));
+            }
+            long block = buildChunk(scratchKey, from, partEnds.getInt(part), part == 0 ? firstGapBytes : 0);
+            int partId = blocks.add(block);
+            newChunks.add(scratchKey, partId);
+            if (BlockFormat.getGapStart(block) - BlockFormat.getUndoStart(block)
+                    > BlockFormat.getEntryBytes(block) / 4) {
+                scheduleVacuum(partId);
+            }
+        }
+        replaceChunk(id, coveredKey);
+    }
+
+    private long buildChunk(SearchKey lowerFence, int from, int to, int gapBytes) {
+        fences.reset();
+        int lowerLength = lowerFence.to - lowerFence.from;
+        if (lowerLength > BlockFormat.MAX_FENCE_BYTES) {
+            return rewriter.buildBlock(from, to, fences, 0, gapBytes);
+        }
+        fences.writeBytes(lowerFence.bytes, lowerFence.from, lowerLength);
+        boolean isLast = to == rewriter.versionOffsets.size();
+        int start = isLast ? 0 : splitter.getSeparatorStart(to);
+        int end = isLast ? upperBound.size() : splitter.getSeparatorEnd(to);
+        fences.writeBytes(
+                isLast ? upperBound.array() : rewriter.getBytes(),
+                start,
+                Math.min(end - start, BlockFormat.MAX_FENCE_BYTES));
+        return rewriter.buildBlock(from, to, fences, lowerLength, gapBytes);
+    }
+
+    private void removeEmptyChunk(int id, SearchKey coveredKey) {
+        if (chunkCount == 1) {
+            entryCount = 0;
+            blocks.replace(id, blocks.copyToArena(BlockFormat.createEmptyBlock(), 0, BlockFormat.HEADER_BYTES));
         } else {
-            stagedBlocks.replace(id, chunk);
-            trackDeadEntries(id, chunk);
+            newChunks.clear();
+            replaceChunk(id, coveredKey);
         }
     }
 
-    /** The new chunks have new ids, so a reader with the previous directory still finds all rows under the old id. */
-    private void replaceChunk(int id, SearchKey coveredKey, List<Item> chunks) {
-        directory.replace(coveredKey, chunks);
+    /** The {@link #newChunks} have new ids, so a reader with the previous directory still finds all rows under the old id. */
+    private void replaceChunk(int id, SearchKey coveredKey) {
+        chunkCount += newChunks.size() - 1;
+        directory.replace(coveredKey, newChunks);
         blocks.remove(id);
-        chunkCount += chunks.size() - 1;
-    }
-
-    private List<Item> splitEditedChunk() {
-        ByteWriter source = editor.getChunk();
-        List<Item> chunks = new ArrayList<>();
-        byte[] lowerBound = {};
-        for (int start = BlockCursor.HEADER_BYTES; start < source.size(); ) {
-            Boundary boundary = findBoundary(source, start);
-            chunks.add(Item.of(lowerBound, addChunk(source, start, boundary.offset())));
-            lowerBound = Arrays.copyOfRange(
-                    source.array(), boundary.keyStart(), boundary.keyStart() + boundary.separatorLength());
-            start = boundary.offset();
-        }
-        return chunks;
-    }
-
-    /** The start of an entry, whose first {@code separatorLength} key bytes are above the previous key. */
-    private record Boundary(int offset, int keyStart, int separatorLength) {}
-
-    /**
-     * Returns the end of a chunk that starts at {@code start}. Among the acceptable sizes it prefers a short separator,
-     * so that the rows of one leading key value, which are read together, tend to start a chunk.
-     */
-    private Boundary findBoundary(ByteWriter source, int start) {
-        int remainingBytes = source.size() - start;
-        int targetBytes = remainingBytes / Math.ceilDiv(remainingBytes, splitChunkBytes - BlockCursor.HEADER_BYTES);
-        var best = new Boundary(source.size(), 0, 0);
-        long bestCost = Long.MAX_VALUE;
-        openChunk(source);
-        entry.moveBefore(start);
-        entry.nextEntry();
-        while (targetBytes < remainingBytes
-                && entry.entryEnd < source.size()
-                && (entry.entryStart - start < maxChunkBytes || bestCost == Long.MAX_VALUE)) {
-            int previousKeyStart = entry.keyStart;
-            int previousKeyEnd = entry.keyEnd;
-            entry.nextEntry();
-            int size = entry.entryStart - start;
-            int distance = Math.abs(size - targetBytes);
-            int separatorLength = 1
-                    + Arrays.mismatch(
-                            entry.bytes, previousKeyStart, previousKeyEnd, entry.bytes, entry.keyStart, entry.keyEnd);
-            boolean isAcceptable = distance <= targetBytes / 2 && size + BlockCursor.HEADER_BYTES <= maxChunkBytes;
-            long cost = ((long) (isAcceptable ? separatorLength : Integer.MAX_VALUE) << Integer.SIZE) + distance;
-            if (cost < bestCost && allowsSeparator(separatorLength, size)) {
-                bestCost = cost;
-                best = new Boundary(entry.entryStart, entry.keyStart, separatorLength);
-            }
-        }
-        return best;
-    }
-
-    /** The directory is never evicted, so a long separator, such as between two versions of a row, needs a large chunk. */
-    private static boolean allowsSeparator(int separatorLength, int chunkBytes) {
-        return separatorLength <= SHORT_SEPARATOR_BYTES
-                || chunkBytes >= Math.min(MAX_UNSPLIT_BYTES, (long) separatorLength * CHUNK_BYTES_PER_SEPARATOR_BYTE);
-    }
-
-    private int addChunk(ByteWriter source, int from, int to) {
-        int deadBytes = 0;
-        entry.open(source.array(), 0, to);
-        entry.moveBefore(from);
-        while (entry.nextEntry()) {
-            deadBytes += entry.weight == 0 ? entry.entryEnd - entry.entryStart : 0;
-        }
-        splitChunk.reset();
-        BlockCursor.writeHeader(splitChunk, entry.getLastCut(), deadBytes);
-        splitChunk.writeBytes(source.array(), from, to - from);
-        int id = blocks.add(splitChunk.array(), 0, splitChunk.size());
-        trackDeadEntries(id, splitChunk);
-        return id;
-    }
-
-    private void trackDeadEntries(int id, ByteWriter chunk) {
-        openChunk(chunk);
-        boolean hasRow = false;
-        while (!hasRow && entry.nextEntry()) {
-            hasRow = entry.weight > 0;
-        }
-        emptyChunks.set(id, hasRow ? 0 : entry.getLastCut());
-        if (needsVacuum(entry.getDeadBytes(), chunk)) {
-            scheduleVacuum(id);
-        }
-    }
-
-    private static boolean needsVacuum(int deadBytes, ByteWriter chunk) {
-        return deadBytes > (chunk.size() - BlockCursor.HEADER_BYTES) / DEAD_BYTES_DIVISOR;
-    }
-
-    private void openChunk(ByteWriter chunk) {
-        entry.open(chunk.array(), 0, chunk.size());
     }
 }

@@ -1,23 +1,18 @@
 package io.lockstep.view.table;
 
-import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.Function;
 
-/** The writer's side of a table: it applies changes to blocks and vacuums them. Subclasses route keys to blocks. */
-public abstract sealed class VersionedTable permits SortedTable, LookupTable, OverflowTable {
-    /** How many blocks are located and fetched together, so that the cache misses overlap. */
-    static final int PREFETCH_BATCH_SIZE = 32;
+/** The writer's side of a table: it applies changes to blocks and vacuums them.  */
+public abstract sealed class VersionedTable permits EntryTable, OverflowTable {
 
-    private static final int MAX_PREFETCH_BYTES = 2048;
     /** The disk id and the file index. */
     private static final int HEAP_BYTES_PER_BLOCK = 22;
 
     final BlockTable blocks;
-    final StagedBlocks stagedBlocks;
+
     final WriteQuota quota;
     Retention retention = Retention.from(0);
     long entryCount;
@@ -28,15 +23,11 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable, Ov
     /** Blocks whose old versions only a pin retains. */
     private final VacuumQueue pinnedBlocks = new VacuumQueue();
 
-    private final long[] prefetchedSlots = new long[PREFETCH_BATCH_SIZE];
     private long newestCut;
 
-    @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
-    private int prefetchSink;
+    VersionedTable(EpochReclaimer reclaimer, BlockKind kind, WriteQuota quota, TableManifest manifest) {
+        this.blocks = new BlockTable(reclaimer, kind, manifest.diskIds().length);
 
-    VersionedTable(EpochReclaimer reclaimer, Arena.Pool pool, WriteQuota quota, TableManifest manifest) {
-        this.blocks = new BlockTable(reclaimer, pool, manifest.diskIds().length);
-        this.stagedBlocks = new StagedBlocks(blocks);
         this.quota = quota;
         this.entryCount = manifest.entryCount();
     }
@@ -47,19 +38,23 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable, Ov
      */
     public abstract Function<long[], TableManifest> captureManifest();
 
-    /** Changes to different blocks commute, so those for which {@link #copyBlock} fails stay pending. Returns whether none does. */
+    /** Changes to different blocks commute, so those of evicted blocks stay pending. Returns whether none does. */
     abstract boolean applyPendingChanges();
 
     /** Drops what has expired from a block, or returns false if it is evicted or the quota is exhausted. */
     abstract boolean vacuumBlock(int id);
 
-    abstract void releaseBuffers();
+    /** Follows a pass over changes or due blocks. */
+    void finishPass() {}
+
+    /** Resizes the caches and buffers. */
+    void onTick() {}
 
     public BlockTable getBlocks() {
         return blocks;
     }
 
-    /** Returns the number of keys. A sorted table also counts the dead ones that it still stores. */
+    /** Returns the number of keys. A sorted table counts deleted rows too, until it stores no version at all. */
     public long getEntryCount() {
         return entryCount;
     }
@@ -85,42 +80,6 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable, Ov
     /** Precedes each change at {@code cut}. */
     final void recordCut(long cut) {
         newestCut = Math.max(newestCut, cut);
-    }
-
-    final void prefetchBlocks(int[] ids, int from, int to) {
-        int sum = 0;
-        for (int i = from; i < to; i++) {
-            prefetchedSlots[i - from] = blocks.getSlot(ids[i]);
-            sum += blocks.prefetchState(ids[i]);
-        }
-        for (int i = 0; i < to - from; i++) {
-            sum += prefetchedSlots[i] > 0 ? Arena.prefetch(prefetchedSlots[i], MAX_PREFETCH_BYTES) : 0;
-        }
-        prefetchSink += sum;
-    }
-
-    /**
-     * Replaces the content of {@code target} by a block. Returns false if the quota is exhausted, or if the block is
-     * evicted, in which case it requests the block.
-     */
-    final boolean copyBlock(int id, ByteWriter target) {
-        if (quota.isExhausted()) {
-            return false;
-        }
-        stagedBlocks.publishIfStaged(id);
-        target.reset();
-        DiskBlock evicted = blocks.copyResident(id, target);
-        if (evicted != null) {
-            quota.requestBlock(evicted);
-            return false;
-        }
-        quota.consume(target.size());
-        return true;
-    }
-
-    final void finishBatch() {
-        stagedBlocks.publish();
-        releaseBuffers();
     }
 
     final boolean isVacuumScheduled(int id) {
@@ -154,14 +113,12 @@ public abstract sealed class VersionedTable permits SortedTable, LookupTable, Ov
         ids.removeIf(id -> !blocks.contains(id));
 
         for (int i = 0; i < ids.size(); i++) {
-            if (i % PREFETCH_BATCH_SIZE == 0) {
-                prefetchBlocks(ids.elements(), i, Math.min(ids.size(), i + PREFETCH_BATCH_SIZE));
-            }
+
             if (!vacuumBlock(ids.getInt(i))) {
                 queue.addFirst(ids.getInt(i), cut);
             }
         }
-        finishBatch();
+        finishPass();
         return queue.isDue(cut);
     }
 }

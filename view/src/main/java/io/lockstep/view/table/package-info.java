@@ -1,5 +1,5 @@
 /**
- * Multi-version tables in copy-on-write blocks. Each entry carries its own recent versions, so only the newest copy of
- * a block matters, in memory or on disk. One thread writes; readers take no lock.
+ * Multi-version tables in blocks that one thread edits in place, and that readers copy without a lock. Each block carries
+ * the recent versions of its own rows, so only its newest copy matters, in memory or on disk.
  */
 package io.lockstep.view.table;

@@ -33,7 +33,7 @@ class CheckpointUpgradeTest {
 
         assertThat(checkpoint.position()).isEqualTo(POSITION);
         assertThat(checkpoint.tables()).map(table -> table.diskIds().length).containsExactly(1, 0, 0, 0);
-        assertThat(checkpoint.tables()).allMatch(table -> table.pendingChanges().isEmpty());
+        assertThat(checkpoint.tables()).allMatch(table -> table.pendingChanges().length == 0);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.lockstep.view.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,9 @@ class ArenaTest {
                 blocks.add(Map.entry(arena.allocate(Arena.Pool.BULK, content, 0, content.length), content));
             } else if (!blocks.isEmpty()) {
                 Map.Entry<Long, byte[]> block = blocks.remove(random.nextInt(blocks.size()));
-                assertThat(arena.copyBlock(block.getKey())).isEqualTo(block.getValue());
+                var copy = new ByteWriter();
+                Arena.copyRange(block.getKey(), 0, Arena.getLength(block.getKey()), copy);
+                assertThat(copy.toByteArray()).isEqualTo(block.getValue());
                 arena.freeAll(new long[] {block.getKey()}, 0, 1);
             }
         }

@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.protocol.view.ReadShape;
+import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.plan.Plan;
@@ -14,6 +16,7 @@ import io.lockstep.storage.RowCodec;
 import io.lockstep.view.memory.EpochReclaimer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -75,6 +78,15 @@ final class BenchmarkIndex {
                 KeyCodec.encodeValue(key),
                 RowCodec.encode(values),
                 1);
+    }
+
+    /** Returns the program that sends all columns to a client. */
+    ReadProgram compilePageRead(boolean isBinary) {
+        IndexLayout layout = replica.tables.getLayout();
+        int width = layout.outputs().size();
+        var encoding = new RowEncoding.DataRows(Collections.nCopies(width, isBinary), "UTC");
+        return new ReadProgram(
+                layout, new ReadShape(0, IntStream.range(0, width).boxed().toList(), encoding));
     }
 
     Frame takeFrame(long cut) {

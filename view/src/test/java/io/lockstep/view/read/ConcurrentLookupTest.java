@@ -31,7 +31,7 @@ class ConcurrentLookupTest {
                 Future<?> writer = executor.submit(() -> LongStream.rangeClosed(1, KEY_COUNT)
                         .forEach(cut -> replica.applyChange(
                                 cut, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(cut), ROW, 1)));
-                var access = new BlockAccess(replica.arena, false, Long.MAX_VALUE);
+                var access = new BlockAccess(false, Long.MAX_VALUE);
                 do {
                     assertThat(countMissingKeys(replica.tables, access)).isZero();
                 } while (!writer.isDone());
@@ -47,11 +47,10 @@ class ConcurrentLookupTest {
         int missingCount = 0;
         for (long key = 1; key <= cut; key++) {
             access.reset(tables.getBlockSource(), 1);
-            lookups.clearKeys();
-            lookups.addKey(new Object[] {key});
+            lookups.setKeys(new int[][] {{access.appendBytes(RowCodec.encode(new Object[] {key}))}}, 1, 1);
             int noRow = access.appendBytes(new byte[1]);
             int[] rowOffsets = new int[1];
-            lookups.loadSlots(table);
+            lookups.locateBuckets(table);
             lookups.tryFindRows(table, cut, noRow);
             if (lookups.copyRowOffsets(0, rowOffsets, 0) == noRow) {
                 missingCount++;

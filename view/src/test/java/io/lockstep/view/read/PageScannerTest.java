@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.sun.management.ThreadMXBean;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
@@ -165,23 +166,37 @@ class PageScannerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void dataRowsMatchModelWithNullsLongTextsAndComputedColumns(boolean isBinary) {
-        Random random = new Random(1);
-        var model = new ViewModel(1);
+    @CsvSource({"1,false", "2,false", "3,false", "4,false", "5,true"})
+    void dataRowsOfRandomProjectionsMatchModelWhileLookupsChange(long seed, boolean hasWideRows) {
+        Random random = new Random(seed);
+        var model = new ViewModel(seed, hasWideRows);
         var replica = new TestTables(ViewModel.LAYOUT);
-        replica.applyCut(model.advanceCut(3000, 0.9));
         List<SqlType> types = ViewModel.QUERY.types();
-        var shape = new ReadShape(
-                0,
-                Expressions.TRUE,
-                ViewModel.SHAPE.outputs(),
-                new RowEncoding.DataRows(Collections.nCopies(types.size(), isBinary), "UTC"));
+        List<List<Integer>> projections = List.of(
+                IntStream.range(0, types.size()).boxed().toList(),
+                List.of(3, 0, 4, 7, 3),
+                random.ints(4, 0, types.size()).boxed().toList());
 
-        for (int i = 0; i < 200; i++) {
-            ReadRequest request = ViewModel.drawRequest(random, ViewModel.START_CUT, true);
-            List<Object[]> rows = PackedRows.decode(model.computeRows(request, ViewModel.START_CUT));
-            assertThat(replica.read(shape, request)).isEqualTo(encodeDataRows(rows, types, isBinary));
+        for (long cut = ViewModel.START_CUT; cut <= 100; cut++) {
+            replica.applyCut(model.advanceCut(cut == ViewModel.START_CUT ? 1500 : 20, 0.7));
+            replica.advanceRetention(cut - 2);
+            if (cut % 20 == 0) {
+                replica.checkpointAndEvict();
+            }
+            for (int i = 0; i < 12; i++) {
+                long readCut = Math.max(ViewModel.START_CUT, cut - random.nextInt(3));
+                ReadRequest request = ViewModel.drawRequest(random, readCut, true);
+                List<Integer> columns = projections.get(random.nextInt(projections.size()));
+                boolean isBinary = random.nextBoolean();
+                var shape = new ReadShape(
+                        0, columns, new RowEncoding.DataRows(Collections.nCopies(columns.size(), isBinary), "UTC"));
+                List<Object[]> rows = Lists.transform(
+                        PackedRows.decode(model.computeRows(request, readCut)),
+                        row -> columns.stream().map(column -> row[column]).toArray());
+                assertThat(replica.read(shape, request))
+                        .as("columns %s at cut %s of %s", columns, readCut, cut)
+                        .isEqualTo(encodeDataRows(rows, Lists.transform(columns, types::get), isBinary));
+            }
         }
     }
 
@@ -236,7 +251,7 @@ class PageScannerTest {
             replica.applyChange(cut, ChangeFormat.FIRST_LOOKUP_CHANNEL, encodedKey, row, 1);
             replica.applyChange(cut + 1, ChangeFormat.FIRST_LOOKUP_CHANNEL, encodedKey, row, -1);
         }
-        var access = new BlockAccess(replica.arena, true, GuardedReader.DEFAULT_MEMORY_BYTES);
+        var access = new BlockAccess(true, GuardedReader.DEFAULT_MEMORY_BYTES);
         var scanner = new PageScanner(access, TuningConfig.DEFAULT.viewPageEntries());
         var program =
                 new ReadProgram(replica.tables.getLayout(), new ReadShape(0, List.of(1), new RowEncoding.StoredRows()));
@@ -265,7 +280,7 @@ class PageScannerTest {
             byte[] lookupRow = RowCodec.encode(new Object[] {texts.getLast()});
             replica.applyChange(1, ChangeFormat.FIRST_LOOKUP_CHANNEL, KeyCodec.encodeValue(key), lookupRow, 1);
         }
-        var access = new BlockAccess(replica.arena, false, GuardedReader.DEFAULT_MEMORY_BYTES);
+        var access = new BlockAccess(false, GuardedReader.DEFAULT_MEMORY_BYTES);
         var scanner = new PageScanner(access, TuningConfig.DEFAULT.viewPageEntries());
         var program =
                 new ReadProgram(replica.tables.getLayout(), new ReadShape(0, List.of(1), new RowEncoding.StoredRows()));
@@ -294,7 +309,7 @@ class PageScannerTest {
         return new IndexLayout(ONE_COLUMN.spine(), ONE_COLUMN.keys(), List.of(lookup), columns);
     }
 
-    private static byte[] encodeDataRows(List<Object[]> rows, List<SqlType> types, boolean isBinary) {
+    static byte[] encodeDataRows(List<Object[]> rows, List<SqlType> types, boolean isBinary) {
         var messages = new ByteWriter();
         for (Object[] row : rows) {
             var body = new ByteWriter();

@@ -98,10 +98,12 @@ final class TestTables implements BlockSource {
     }
 
     void advanceRetention(long horizon, long... pinnedCuts) {
+
         tables.setRetention(tables.getRetention().advanceTo(horizon, pinnedCuts));
         while (tables.vacuum(128, QUOTA_BYTES)) {
             loadMissingBlocks();
         }
+        tables.onTick();
         reclaimer.reclaim();
     }
 
@@ -111,7 +113,7 @@ final class TestTables implements BlockSource {
         for (VersionedTable table : tables.listTables()) {
             BlockTable.Capture capture = table.getBlocks().captureCheckpoint(nextDiskId);
             Arrays.stream(capture.dirtyHandles())
-                    .forEach(address -> storedBlocks.put(nextDiskId++, arena.copyBlock(address)));
+                    .forEach(address -> storedBlocks.put(nextDiskId++, copyBlock(table.getBlocks(), address)));
             Arrays.stream(capture.diskIds()).forEach(usedDiskIds::add);
             table.getBlocks().finishCheckpoint();
             table.getBlocks().evict(1);
@@ -151,6 +153,12 @@ final class TestTables implements BlockSource {
             simulation.runUntil(result::isDone, Duration.ofMinutes(1));
         }
         return result.join().orElse(null);
+    }
+
+    static byte[] copyBlock(BlockTable blocks, long handle) {
+        var block = new ByteWriter();
+        blocks.writeStoredBlock(handle, block);
+        return block.toByteArray();
     }
 
     private void loadMissingBlocks() {

@@ -2,12 +2,9 @@ package io.lockstep.view.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.view.Page;
 import io.lockstep.protocol.view.ReadRequest;
-import io.lockstep.protocol.view.ReadShape;
-import io.lockstep.protocol.view.RowEncoding;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
@@ -15,7 +12,6 @@ import io.lockstep.view.ViewModel;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.IndexTables;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -56,7 +52,8 @@ public class ViewStorageBenchmark {
     private static final int CUSTOMERS_PER_LOAD_CUT = 250;
     private static final int WRITES_PER_CUT = 36;
     private static final int READS_PER_CUT = 160;
-    private static final int HISTORY_CUTS = 500;
+    private static final int HISTORY_TICKS = 10;
+    private static final int LOAD_CUTS_PER_TICK = 2;
     private static final int CUTS_PER_TICK = 50;
     private static final int CUTS_PER_SCAN = 100;
     private static final int ROWS_PER_SCAN = 10_000;
@@ -90,7 +87,7 @@ public class ViewStorageBenchmark {
             if (rank % CUSTOMERS_PER_LOAD_CUT == 0) {
                 List<List<Frame>> frames = takeFrames();
                 long startNanos = System.nanoTime();
-                applyCut(frames);
+                applyCut(frames, LOAD_CUTS_PER_TICK);
                 applyNanos += System.nanoTime() - startNanos;
             }
         }
@@ -109,7 +106,7 @@ public class ViewStorageBenchmark {
     public void runCut() {
         IntStream.range(0, WRITES_PER_CUT).forEach(_ -> views.addWrite());
         List<List<Frame>> frames = takeFrames();
-        StageProfiler.measureStage("write", WRITES_PER_CUT, () -> applyCut(frames));
+        StageProfiler.measureStage("write", WRITES_PER_CUT, () -> applyCut(frames, CUTS_PER_TICK));
         pages.forEach(this::readPages);
         if (cut % CUTS_PER_SCAN == 0) {
             StageProfiler.measureStage("scanned row", ROWS_PER_SCAN, this::scanHistories);
@@ -125,12 +122,8 @@ public class ViewStorageBenchmark {
     }
 
     private PageType createPageType(BenchmarkIndex index, LongSupplier keys, int percent) {
-        IndexLayout layout = index.replica.tables.getLayout();
-        int width = layout.outputs().size();
-        var encoding = new RowEncoding.DataRows(Collections.nCopies(width, isBinary), "UTC");
-        var program = new ReadProgram(
-                layout, new ReadShape(0, IntStream.range(0, width).boxed().toList(), encoding));
-        return new PageType(index.name, index.replica.tables, program, keys, READS_PER_CUT * percent / 100);
+        return new PageType(
+                index.name, index.replica.tables, index.compilePageRead(isBinary), keys, READS_PER_CUT * percent / 100);
     }
 
     private List<List<Frame>> takeFrames() {
@@ -140,12 +133,12 @@ public class ViewStorageBenchmark {
                 .toList();
     }
 
-    private void applyCut(List<List<Frame>> framesByIndex) {
+    private void applyCut(List<List<Frame>> framesByIndex, int cutsPerTick) {
         for (int i = 0; i < framesByIndex.size(); i++) {
             TestTables replica = views.indexes.get(i).replica;
             replica.applyCut(framesByIndex.get(i));
-            if (cut % CUTS_PER_TICK == 0) {
-                replica.advanceRetention(cut - HISTORY_CUTS, pinnedCut);
+            if (cut % cutsPerTick == 0) {
+                replica.advanceRetention(cut - (long) HISTORY_TICKS * cutsPerTick, pinnedCut);
             }
         }
         cut++;

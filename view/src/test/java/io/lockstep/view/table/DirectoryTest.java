@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
-import io.lockstep.view.table.DirectoryNode.Item;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
     private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(1 << 20, Long.MAX_VALUE));
-    private final BlockTable blocks = new BlockTable(reclaimer, Arena.Pool.BULK, 0);
-    private final Directory directory = new Directory(blocks, List.of(Item.of(new byte[0], 0)));
+    private final BlockTable blocks = new BlockTable(reclaimer, BlockKind.PAGE_CHUNKS, 0);
+    private final Directory directory = new Directory(blocks, createItems(0));
     private final NavigableMap<byte[], Long> idsByBound = new TreeMap<>(Arrays::compareUnsigned);
     private final Random random = new Random(1);
 
@@ -47,7 +46,7 @@ class DirectoryTest {
         splitChunks(2000, 12);
 
         List<byte[]> bounds = new ArrayList<>();
-        snapshot.forEachChunk(chunk -> bounds.add(chunk.getLowerBound()));
+        snapshot.forEachChunk((bound, _) -> bounds.add(bound.toByteArray()));
         assertThat(bounds.toArray()).isEqualTo(expectedBounds.toArray());
 
         blocks.finishCheckpoint();
@@ -64,7 +63,7 @@ class DirectoryTest {
         for (byte[] bound : idsByBound
                 .subMap(idsByBound.firstKey(), false, idsByBound.lastKey(), false)
                 .keySet()) {
-            directory.replace(SearchKey.of(bound), List.of());
+            directory.replace(new SearchKey().set(bound), new DirectoryItems());
         }
 
         assertThat(findBlockId(idsByBound.firstKey())).isZero();
@@ -79,15 +78,23 @@ class DirectoryTest {
             long splitId = idsByBound.floorEntry(bound).getValue();
             long addedId = idsByBound.size();
             if (idsByBound.putIfAbsent(bound, addedId) == null) {
-                directory.replace(SearchKey.of(bound), List.of(Item.of(new byte[0], splitId), Item.of(bound, addedId)));
+                DirectoryItems chunks = createItems(splitId);
+                chunks.add(new SearchKey().set(bound), addedId);
+                directory.replace(new SearchKey().set(bound), chunks);
                 reclaimer.reclaim();
             }
         }
     }
 
+    private static DirectoryItems createItems(long firstId) {
+        var items = new DirectoryItems();
+        items.add(new SearchKey(), firstId);
+        return items;
+    }
+
     private long findBlockId(byte[] key) {
-        long[] ids = new long[1];
-        directory.findBlockIds(new SearchKey[] {SearchKey.of(key)}, 1, ids);
+        int[] ids = new int[1];
+        directory.findBlockIds(new SearchKey[] {new SearchKey().set(key)}, new int[] {0}, 1, ids);
         return ids[0];
     }
 

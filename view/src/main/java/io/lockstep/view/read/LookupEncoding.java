@@ -1,0 +1,100 @@
+package io.lockstep.view.read;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.storage.RowCodec;
+import io.lockstep.view.read.ReadProgram.Field;
+import io.lockstep.view.read.ReadProgram.Join;
+import io.lockstep.view.read.ReadProgram.Probe;
+import io.lockstep.view.table.BlockAccess;
+import io.lockstep.view.table.LookupBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The result columns that come from one lookup table, as they appear in a DataRow message. A read encodes them once for each
+ * join key, and the table caches that <em>value</em> for later reads. A key that fails an inner join has an empty value.
+ * Immutable.
+ */
+final class LookupEncoding {
+
+    /** Programs that encode a table alike share its cache. */
+    private static final Interner<Format> FORMATS = Interners.newWeakInterner();
+
+    /** Field {@code index} of the row of a member of the table. */
+    private record Column(int member, int index, boolean isBinary) {}
+
+    private record Format(List<Column> columns, String timeZoneId) {}
+
+    private final Format format;
+    private final ColumnEncoder[] encoders;
+    private final int[] innerMembers;
+
+    /** Creates the encoding of the result columns {@code columnIndexes}, whose {@code fields} belong to {@code probe}. */
+    LookupEncoding(
+            Probe probe,
+            List<Integer> columnIndexes,
+            List<Field> fields,
+            RowEncoding.DataRows encoding,
+            ColumnEncoder[] columnEncoders) {
+        Map<Integer, Integer> membersBySource =
+                Arrays.stream(probe.joins()).collect(Collectors.toMap(Join::source, Join::member));
+        List<Column> columns = IntStream.range(0, fields.size())
+                .mapToObj(i -> new Column(
+                        requireNonNull(membersBySource.get(fields.get(i).source())),
+                        fields.get(i).index(),
+                        encoding.isBinary().get(columnIndexes.get(i))))
+                .toList();
+        format = FORMATS.intern(new Format(columns, encoding.timeZoneId()));
+        encoders = columnIndexes.stream().map(index -> columnEncoders[index]).toArray(ColumnEncoder[]::new);
+        innerMembers = Arrays.stream(probe.joins())
+                .filter(Join::isInner)
+                .mapToInt(Join::member)
+                .toArray();
+    }
+
+    /** Returns an object that is identical for equal encodings of one table. */
+    Object getFormat() {
+        return format;
+    }
+
+    int getColumnCount() {
+        return encoders.length;
+    }
+
+    /** Encodes the values of the unresolved {@code keys}, whose rows have been found, at the end of the buffer. */
+    void encodeValues(LookupBatch keys, int absentOffset, long cut, BlockAccess access, DataRowBatch messages) {
+        int count = keys.getUnresolvedCount();
+        messages.start(count, encoders.length);
+        for (int i = 0; i < encoders.length; i++) {
+            Column column = format.columns.get(i);
+            for (int key = 0; key < count; key++) {
+                messages.fieldOffsets[key] = RowCodec.skipFields(
+                        access.getBytes(), keys.getUnresolvedRowOffset(key, column.member), column.index);
+            }
+            encoders[i].write(messages, access.getBytes());
+        }
+        for (int key = 0; key < count; key++) {
+            int start = access.getSize();
+            if (satisfiesInnerJoins(keys, key, absentOffset)) {
+                messages.appendColumns(key, access);
+            }
+            keys.setValue(key, start, access.getSize(), cut);
+        }
+    }
+
+    private boolean satisfiesInnerJoins(LookupBatch keys, int key, int absentOffset) {
+        for (int member : innerMembers) {
+            if (keys.getUnresolvedRowOffset(key, member) == absentOffset) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

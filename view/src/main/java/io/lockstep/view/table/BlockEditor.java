@@ -1,0 +1,246 @@
+package io.lockstep.view.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.NativeMemory;
+import io.lockstep.view.memory.Arena;
+
+/**
+ * Changes one entry of a block at a time, in place and under the block's sequence lock. The entries before it move into
+ * the gap, so an edit touches only what its search has touched. A block is copied only if its gap is too small even
+ * without the expired undo records, or if a checkpoint is writing it.
+ */
+final class BlockEditor {
+
+    /** A search copies this much of a large block first, because most changes are near the front. */
+    private static final int FIRST_COPY_BYTES = 256;
+
+    private static final int MAX_SINGLE_COPY_BYTES = 640;
+
+    /** What a search of a large block and a typical edit touch on either side of the end of the gap. */
+    private static final int PREFETCH_BYTES = 64;
+
+    private static final int MAX_UNDO_RESERVE_BYTES = 256;
+
+    /** The entry that the last search has stopped at, in a copy of the current entries. */
+    final EntryCursor entry = new EntryCursor();
+
+    private final EntryCursor undoEntry = new EntryCursor();
+    private final ByteWriter copiedEntries = new ByteWriter();
+    private final ByteWriter undoRecords = new ByteWriter();
+    private final BlockTable blocks;
+    private final WriteQuota quota;
+    private final int maxEntryBytes;
+
+    private int id;
+    private long block;
+    private int length;
+    private int gapStart;
+    private int entryBytes;
+    private int editStart;
+    private int replacedBytes;
+    private boolean wasCopied;
+
+    /** Creates an editor that leaves room for insertions while the entries take less than {@code maxEntryBytes}. */
+    BlockEditor(BlockTable blocks, WriteQuota quota, int maxEntryBytes) {
+        this.blocks = blocks;
+        this.quota = quota;
+        this.maxEntryBytes = maxEntryBytes;
+    }
+
+    /** Loads the cache lines that an edit is likely to touch, once the header is cached; see {@link Arena#prefetch}. */
+    static int prefetchEditedLines(long block, boolean needsUndoRecord) {
+        int entryBytes = BlockFormat.getEntryBytes(block);
+        int gapEnd = Arena.getLength(block) - entryBytes;
+        int gapStart = BlockFormat.getGapStart(block);
+        return Arena.prefetch(
+                        block,
+                        gapEnd - PREFETCH_BYTES,
+                        gapEnd + (entryBytes <= MAX_SINGLE_COPY_BYTES ? entryBytes : FIRST_COPY_BYTES))
+                + (needsUndoRecord ? Arena.prefetch(block, gapStart, gapStart + PREFETCH_BYTES) : 0);
+    }
+
+    /** Selects a resident block for one search and one {@link #replaceEntry}. */
+    void open(int blockId, long handle) {
+        id = blockId;
+        block = handle;
+        length = Arena.getLength(handle);
+        gapStart = BlockFormat.getGapStart(handle);
+        entryBytes = BlockFormat.getEntryBytes(handle);
+        wasCopied = false;
+        checkState(
+                gapStart >= BlockFormat.HEADER_BYTES && entryBytes >= 0 && entryBytes <= length - gapStart,
+                "the header of block %s is damaged",
+                blockId);
+    }
+
+    /** Finds the position of {@code key} in a chunk, and returns whether {@link #entry} has that entry key. */
+    boolean seek(SearchKey key) {
+        boolean isFound = false;
+        boolean isDecided = false;
+        if (entryBytes > MAX_SINGLE_COPY_BYTES) {
+            copyEntries(FIRST_COPY_BYTES);
+            entry.limit -= EntryCursor.MAX_HEADER_BYTES;
+            isFound = entry.seek(key);
+            isDecided = entry.entryStart < entry.limit && entry.entryEnd <= FIRST_COPY_BYTES;
+        }
+        if (!isDecided) {
+            copyEntries(entryBytes);
+            isFound = entry.seek(key);
+        }
+        return setEditedRange(entry.entryStart, isFound);
+    }
+
+    /** Returns whether a bucket has the key of {@code change}, whose entry is then {@link #entry}. */
+    boolean findKey(EntryCursor change) {
+        copyEntries(entryBytes);
+        boolean isFound = entry.findKey(change.bytes, change.keyStart, change.rowStart);
+        return setEditedRange(isFound ? entry.entryStart : 0, isFound);
+    }
+
+    /** From {@code cut} on, puts a range of {@code source}, which may be empty, in the position of the entry that was searched. */
+    void replaceEntry(byte[] source, int from, int to, long cut, Retention retention) {
+        int addedBytes = to - from - replacedBytes;
+        boolean needsUndoRecord = replacedBytes > 0 && retention.intersects(entry.readFirstCut(), cut);
+        int undoBytes = needsUndoRecord ? replacedBytes + BlockFormat.UNDO_TRAILER_BYTES : 0;
+        if (addedBytes + undoBytes > getGapBytes() || blocks.isCaptured(id)) {
+            reserveGap(addedBytes, undoBytes, retention);
+        }
+        quota.consume(blocks.markDirty(id, length) ? length : copiedEntries.size() + to - from);
+
+        long address = Arena.getAddress(block);
+        long firstEntry = address + length - entryBytes - addedBytes;
+        long lastCut = Math.max(cut, BlockFormat.getLastCut(block));
+        if (needsUndoRecord) {
+            copiedEntries.setSize(editStart + replacedBytes);
+            BlockFormat.writeUndoTrailer(copiedEntries, editStart, cut);
+        }
+        BlockFormat.startEdit(block);
+        if (needsUndoRecord) {
+            NativeMemory.copyFromArray(copiedEntries.array(), editStart, address + gapStart, undoBytes);
+        }
+        if (addedBytes != 0 && editStart > 0) {
+            NativeMemory.copyFromArray(copiedEntries.array(), 0, firstEntry, editStart);
+        }
+        if (to > from) {
+            NativeMemory.copyFromArray(source, from, firstEntry + editStart, to - from);
+        }
+        gapStart += undoBytes;
+        entryBytes += addedBytes;
+        BlockFormat.finishEdit(block, lastCut, gapStart, entryBytes);
+    }
+
+    int getEntryBytes() {
+        return entryBytes;
+    }
+
+    int getUndoBytes() {
+        return gapStart - BlockFormat.getUndoStart(block);
+    }
+
+    /** Returns the bytes of the block that are not current entries. */
+    int getOverheadBytes() {
+        return length - entryBytes;
+    }
+
+    /** Returns whether the last edit was at the first entry, where the next one of an index on a descending sequence will be too. */
+    boolean wasAtFront() {
+        return editStart == 0;
+    }
+
+    /** Returns whether the last edit has moved the block to new memory. */
+    boolean wasCopied() {
+        return wasCopied;
+    }
+
+    void trimBuffers(int maxBytes) {
+        entry.close();
+        undoEntry.close();
+        copiedEntries.resetAndTrim(maxBytes);
+        undoRecords.resetAndTrim(maxBytes);
+    }
+
+    private boolean setEditedRange(int start, boolean isFound) {
+        editStart = start;
+        replacedBytes = isFound ? entry.getEntryLength() : 0;
+        checkState(start + replacedBytes <= entryBytes, "an entry of block %s exceeds the block", id);
+        return isFound;
+    }
+
+    private int getGapBytes() {
+        return length - entryBytes - gapStart;
+    }
+
+    private void copyEntries(int byteCount) {
+        copiedEntries.reset();
+        // A search may compare an entry that is only partly copied, and then ignores the result.
+        copiedEntries.reserve(entryBytes + BlockFormat.UNDO_TRAILER_BYTES);
+        Arena.copyRange(block, length - entryBytes, byteCount, copiedEntries);
+        entry.open(copiedEntries.array(), 0, byteCount);
+    }
+
+    /** Makes the block writable and its gap large enough. The reserve grows with what is kept, so an edit costs amortized constant time. */
+    private void reserveGap(int addedBytes, int undoBytes, Retention retention) {
+        int undoStart = BlockFormat.getUndoStart(block);
+        copyRetainedUndoRecords(undoStart, retention);
+        int keptBytes = undoRecords.size();
+        gapStart = undoStart + keptBytes;
+        int requiredBytes = Math.max(addedBytes, 0) + undoBytes;
+        int undoReserve = undoBytes == 0 ? 0 : Math.max(keptBytes, Math.min(2 * undoBytes, MAX_UNDO_RESERVE_BYTES));
+        int gapBytes = requiredBytes + undoReserve + computeInsertionReserve(addedBytes);
+        boolean isGapSuitable =
+                getGapBytes() >= requiredBytes + keptBytes / 4 && getGapBytes() <= Math.max(4 * gapBytes, entryBytes);
+        if (isGapSuitable && !blocks.isCaptured(id)) {
+            BlockFormat.startEdit(block);
+            storeUndoRecords(undoStart);
+            quota.consume(keptBytes);
+            return;
+        }
+        long previous = block;
+        int previousGapEnd = length - entryBytes;
+        length = Arena.roundUpLength(gapStart + (isGapSuitable ? getGapBytes() : gapBytes) + entryBytes);
+        block = blocks.allocateBlock(length);
+        NativeMemory.copy(Arena.getAddress(previous), Arena.getAddress(block), undoStart);
+        NativeMemory.copy(
+                Arena.getAddress(previous) + previousGapEnd, Arena.getAddress(block) + length - entryBytes, entryBytes);
+        BlockFormat.startEdit(block);
+        storeUndoRecords(undoStart);
+        blocks.replace(id, block);
+        quota.consume(length);
+        wasCopied = true;
+    }
+
+    /** An insertion behind the front moves entries anyway, so a copy adds little to its cost, and it gets a smaller reserve. */
+    private int computeInsertionReserve(int addedBytes) {
+        return addedBytes <= 0
+                ? 0
+                : Math.clamp(maxEntryBytes - entryBytes, 0, wasAtFront() ? entryBytes / 2 : entryBytes / 8);
+    }
+
+    private void storeUndoRecords(int undoStart) {
+        NativeMemory.copyFromArray(undoRecords.array(), 0, Arena.getAddress(block) + undoStart, undoRecords.size());
+        BlockFormat.finishEdit(block, BlockFormat.getLastCut(block), gapStart, entryBytes);
+    }
+
+    private void copyRetainedUndoRecords(int undoStart, Retention retention) {
+        undoRecords.reset();
+        Arena.copyRange(block, undoStart, gapStart - undoStart, undoRecords);
+        byte[] bytes = undoRecords.array();
+        int keptBytes = 0;
+        undoEntry.open(bytes, 0, undoRecords.size());
+        while (undoEntry.nextEntry()) {
+            long replacingCut = BlockFormat.getReplacingCut(bytes, undoEntry.entryEnd);
+            // The later records are newer, and a row that changes in every cut has hundreds.
+            int end = replacingCut > retention.horizon()
+                    ? undoRecords.size()
+                    : undoEntry.entryEnd + BlockFormat.UNDO_TRAILER_BYTES;
+            if (retention.intersects(undoEntry.readFirstCut(), replacingCut)) {
+                System.arraycopy(bytes, undoEntry.entryStart, bytes, keptBytes, end - undoEntry.entryStart);
+                keptBytes += end - undoEntry.entryStart;
+            }
+            undoEntry.moveBefore(end);
+        }
+        undoRecords.setSize(keptBytes);
+    }
+}

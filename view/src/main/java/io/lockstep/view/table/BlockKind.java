@@ -1,0 +1,43 @@
+package io.lockstep.view.table;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.view.memory.Arena;
+
+/**
+ * What the blocks of a table hold.
+ *
+ * @param maxEntryBytes the size of the current entries at which a chunk splits; 0 for other blocks
+ * @param memberCount the number of lookups in a bucket; 0 for other blocks
+ */
+record BlockKind(Arena.Pool pool, int maxEntryBytes, int memberCount) {
+
+    /** For an index on one column, whose reads and writes search a chunk for one row. */
+    static final BlockKind ROW_CHUNKS = new BlockKind(Arena.Pool.COMPACT, 512, 0);
+
+    /** Half of such a chunk holds a page of some 20 narrow rows. */
+    static final BlockKind PAGE_CHUNKS = new BlockKind(Arena.Pool.BULK, 2688, 0);
+
+    /** Immutable parts of wide rows. All other kinds have the {@link BlockFormat}. */
+    static final BlockKind OVERFLOW = new BlockKind(Arena.Pool.BULK, 0, 0);
+
+    static BlockKind ofBuckets(int memberCount) {
+        return new BlockKind(Arena.Pool.COMPACT, 0, memberCount);
+    }
+
+    /** Appends a block, which no thread is editing, in its form on disk. */
+    void writeStoredBlock(long handle, ByteWriter output) {
+        if (equals(OVERFLOW)) {
+            Arena.copyRange(handle, 0, Arena.getLength(handle), output);
+        } else {
+            BlockFormat.copyWithoutGap(handle, output);
+        }
+    }
+
+    boolean needsUpgrade(byte[] storedBlock) {
+        return !equals(OVERFLOW) && !BlockFormat.hasCurrentVersion(storedBlock);
+    }
+
+    byte[] upgradeBlock(byte[] storedBlock) {
+        return needsUpgrade(storedBlock) ? ReleasedBlocks.convertBlock(storedBlock, memberCount) : storedBlock;
+    }
+}

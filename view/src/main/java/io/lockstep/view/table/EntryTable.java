@@ -1,0 +1,168 @@
+package io.lockstep.view.table;
+
+import io.lockstep.protocol.stream.ChangeReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.EpochReclaimer;
+
+/** A table whose blocks have the {@link BlockFormat}. It applies its changes in batches, and subclasses route them to blocks. */
+public abstract sealed class EntryTable extends VersionedTable permits SortedTable, LookupTable {
+
+    /** A node may have thousands of tables, so each keeps only small buffers between passes, and none while it is idle. */
+    private static final int MAX_KEPT_BUFFER_BYTES = 64 << 10;
+
+    /** So much of a block may be undo records and gap, besides three quarters of its entries' size, before a vacuum is worth its cost. */
+    private static final int TOLERATED_OVERHEAD_BYTES = 512;
+
+    final ChangeQueue changes = new ChangeQueue();
+    final BlockEditor editor;
+    final BlockRewriter rewriter;
+
+    /** Holds the entry that a change produces. */
+    final ByteWriter newEntry = new ByteWriter();
+
+    /** The block of each change of the batch. */
+    final int[] batchIds = new int[ChangeQueue.BATCH_SIZE];
+
+    final long[] batchSlots = new long[ChangeQueue.BATCH_SIZE];
+
+    @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
+    int prefetchSink;
+
+    private boolean isIdle;
+
+    EntryTable(EpochReclaimer reclaimer, BlockKind kind, WriteQuota quota, TableManifest manifest) {
+        super(reclaimer, kind, quota, manifest);
+        editor = new BlockEditor(blocks, quota, kind.maxEntryBytes());
+        rewriter = new BlockRewriter(blocks);
+        changes.addAll(manifest.pendingChanges());
+    }
+
+    /** Sets {@link #batchIds} and {@link #batchSlots} for the {@code count} changes of the batch, and fetches the blocks' headers. */
+    abstract void locateBatch(int count);
+
+    /** Applies a change of the batch, or returns false if {@link #findWritableBlock} fails. */
+    abstract boolean tryApplyChange(int index);
+
+    /** Stores the block in {@link #rewriter} as block {@code id}. */
+    abstract void storeVacuumedBlock(int id);
+
+    /** Precedes the first batch of a pass and follows each. */
+    void rebalanceBlocks() {}
+
+    @Override
+    boolean applyPendingChanges() {
+        if (changes.isEmpty()) {
+            return true;
+        }
+        rebalanceBlocks();
+        for (int count; !quota.isExhausted() && (count = changes.nextBatch()) > 0; ) {
+            locateBatch(count);
+            prefetchEditedLines(count);
+            for (int i = 0; i < count; i++) {
+                if (!tryApplyChange(i)) {
+                    changes.defer(i);
+                }
+            }
+            rebalanceBlocks();
+        }
+        changes.finishPass();
+        finishPass();
+        return changes.isEmpty();
+    }
+
+    @Override
+    final boolean vacuumBlock(int id) {
+        long block = findWritableBlock(id);
+        if (block == 0) {
+            return false;
+        }
+        if (BlockFormat.getLastCut(block) > retention.horizon()) {
+            // Its edits drop what expires meanwhile.
+            scheduleVacuum(id);
+            return true;
+        }
+        quota.consume(Arena.getLength(block));
+        rewriter.loadBlock(block, retention);
+        int pinnedBytes = rewriter.getRetainedUndoBytes();
+        if (pinnedBytes > 0) {
+            scheduleVacuumAfterPins(id);
+        }
+        if (pinnedBytes == 0 || Arena.getLength(block) > 2 * (BlockFormat.getEntryBytes(block) + pinnedBytes)) {
+            storeVacuumedBlock(id);
+        }
+        return true;
+    }
+
+    @Override
+    final void finishPass() {
+        isIdle = false;
+        trimBuffers(MAX_KEPT_BUFFER_BYTES);
+    }
+
+    @Override
+    void onTick() {
+        if (isIdle) {
+            trimBuffers(0);
+        }
+        isIdle = true;
+    }
+
+    void trimBuffers(int maxBytes) {
+        changes.trimIfEmpty(maxBytes);
+        editor.trimBuffers(maxBytes);
+        rewriter.trimBuffers(maxBytes);
+        newEntry.resetAndTrim(maxBytes);
+    }
+
+    /** A change that every retained cut includes needs no cut. */
+    final void queueChange(ChangeReader change, long cut, int member) {
+        recordCut(cut);
+        changes.add(change, cut > retention.getOldestCut() ? cut : 0, member);
+    }
+
+    /** Returns the handle of a block, or 0 if the quota is exhausted or the block is evicted, in which case it requests the block. */
+    final long findWritableBlock(int id) {
+        if (quota.isExhausted()) {
+            return 0;
+        }
+        long slot = blocks.getSlot(id);
+        if (slot < 0) {
+            quota.requestBlock(new DiskBlock(blocks, id, -slot));
+        }
+        return Math.max(slot, 0);
+    }
+
+    /** Schedules a vacuum if the edit of block {@code id} that has just ended has left it with enough to remove. */
+    final void trackOverhead(int id) {
+        int entryBytes = editor.getEntryBytes();
+        if (entryBytes == 0
+                || (editor.getOverheadBytes() > TOLERATED_OVERHEAD_BYTES + entryBytes - entryBytes / 4
+                        && (editor.wasCopied() || !isVacuumScheduled(id)))) {
+            scheduleVacuum(id);
+        }
+    }
+
+    /** Loads the {@link #batchSlots} of the {@link #batchIds}, where a negative or removed id gives 0, and fetches the headers. */
+    final void loadBatchSlots(int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            batchSlots[i] = batchIds[i] < 0 ? 0 : blocks.findSlot(batchIds[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += batchSlots[i] > 0 ? Arena.prefetchStart(batchSlots[i]) + blocks.prefetchState(batchIds[i]) : 0;
+        }
+        prefetchSink += sum;
+    }
+
+    private void prefetchEditedLines(int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            if (batchSlots[i] > 0 && (i == 0 || batchSlots[i] != batchSlots[i - 1])) {
+                sum += BlockEditor.prefetchEditedLines(
+                        batchSlots[i], this instanceof LookupTable || changes.isRemoval(i));
+            }
+        }
+        prefetchSink += sum;
+    }
+}
