@@ -94,7 +94,7 @@ final class ImpliedConjuncts {
             int rightColumn = Expressions.getReferencedColumns(right).nextSetBit(0);
             if (rightColumn >= 0
                     && rightColumn < Expressions.getReferencedColumns(left).nextSetBit(0)) {
-                return new Expression.Comparison(operator, right, left);
+                return new Expression.Comparison(operator, /* left= */ right, /* right= */ left);
             }
         }
         return conjunct;
