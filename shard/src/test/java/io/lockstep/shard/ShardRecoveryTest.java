@@ -10,6 +10,7 @@ import io.lockstep.protocol.shard.ChangeSubscription;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.simulation.SimulatedNode.StorageImage;
 import io.lockstep.simulation.Simulation;
+import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.CatalogChange;
 import io.lockstep.sql.catalog.TableLock;
 import io.lockstep.storage.StateStore;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +43,33 @@ class ShardRecoveryTest {
         simulation.schedule(MILLISECONDS.toNanos(300), simulation.node(leaderId)::crash);
         assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[1]");
         assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[2]");
+    }
+
+    @Test
+    void returningLeaderIgnoresTheRowsAndKeysThatItCachedEarlier() {
+        cluster.applyDdl("CREATE TABLE items (owner bigint, id bigint, PRIMARY KEY (owner, id))");
+        String insertion = "INSERT INTO items VALUES (1, %d)";
+        for (int round = 1; round <= 6; round++) {
+            assertThat(ShardCluster.formatRows(cluster.commit(1, INCREMENT))).containsExactly("[" + round + "]");
+            cluster.commit(
+                    1,
+                    IntStream.range(300 * round, 300 * (round + 1))
+                            .mapToObj(insertion::formatted)
+                            .toArray(String[]::new));
+            int leaderId = cluster.getLeaderId(1);
+            simulation
+                    .network()
+                    .partition(
+                            List.of(leaderId),
+                            ShardCluster.NODE_IDS.stream()
+                                    .filter(nodeId -> nodeId != leaderId)
+                                    .toList());
+            simulation.runUntil(() -> cluster.getLeaderId(1) != leaderId, Duration.ofSeconds(30));
+            simulation.network().heal();
+            simulation.runFor(Duration.ofSeconds(3));
+            assertThat(cluster.fail(1, insertion.formatted(300 * round)).sqlState())
+                    .isEqualTo(SqlState.UNIQUE_VIOLATION);
+        }
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.storage.ByteSlice;
 import java.util.Arrays;
 import java.util.Objects;
@@ -90,12 +89,12 @@ public final class RowChangeCursor {
     }
 
     private long readVarLong() {
-        if (bytes[position] >= 0) {
-            return bytes[position++];
+        byte next = bytes[position++];
+        long value = next & Byte.MAX_VALUE;
+        for (int shift = 7; next < 0; shift += 7) {
+            next = bytes[position++];
+            value |= (long) (next & Byte.MAX_VALUE) << shift;
         }
-        ByteReader input = new ByteReader(bytes, position, endOffset - position);
-        long value = input.readVarLong();
-        position = input.position();
         return value;
     }
 

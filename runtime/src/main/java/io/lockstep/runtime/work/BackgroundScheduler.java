@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
 public final class BackgroundScheduler implements ThreadFactory {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long SLICE_NANOS = MICROSECONDS.toNanos(250);
+    private static final int ITERATIONS_PER_CHECK = 128;
     private static final long USAGE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
     /** Bounds the delay after a long native call, whose harm is already done. */
     private static final long MAX_CHARGE_NANOS = MILLISECONDS.toNanos(2);
@@ -48,6 +49,13 @@ public final class BackgroundScheduler implements ThreadFactory {
     public static void yieldIfDue() {
         if (Thread.currentThread() instanceof BackgroundThread thread) {
             thread.yieldIfDue();
+        }
+    }
+
+    /** Like {@link #yieldIfDue()}, for a loop whose iterations are too short to read the clock in each. */
+    public static void yieldIfDue(long iteration) {
+        if (iteration % ITERATIONS_PER_CHECK == 0) {
+            yieldIfDue();
         }
     }
 

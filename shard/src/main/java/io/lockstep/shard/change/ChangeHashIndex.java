@@ -19,30 +19,32 @@ final class ChangeHashIndex {
     /** Two elements per link: the position, and the key hash with the number of the next link. */
     private final long[] links;
 
+    private final int capacity;
     private int linkCount;
 
     ChangeHashIndex(int capacity) {
+        this.capacity = capacity;
         heads = new int[capacity];
         links = new long[2 * (capacity + 1)];
     }
 
     int getCapacity() {
-        return heads.length;
+        return capacity;
     }
 
     long getSizeBytes() {
-        return (long) heads.length * Integer.BYTES + (long) links.length * Long.BYTES;
+        return (long) capacity * (Integer.BYTES + 2 * Long.BYTES);
     }
 
     /** Adds a change that follows all others, and returns this index or a larger copy. */
     ChangeHashIndex add(int hash, long position) {
-        ChangeHashIndex target = linkCount < heads.length ? this : copyWithMoreCapacity();
+        ChangeHashIndex target = linkCount < capacity ? this : copyWithMoreCapacity();
         target.link(hash, position);
         return target;
     }
 
     private ChangeHashIndex copyWithMoreCapacity() {
-        ChangeHashIndex copy = new ChangeHashIndex(2 * heads.length);
+        ChangeHashIndex copy = new ChangeHashIndex(2 * capacity);
         for (int link = 1; link <= linkCount; link++) {
             copy.link(getHash(link), getPosition(link));
         }
@@ -78,7 +80,7 @@ final class ChangeHashIndex {
     }
 
     private int getBucket(int hash) {
-        return hash & (heads.length - 1);
+        return hash & (capacity - 1);
     }
 
     private long getPosition(int link) {

@@ -1,10 +1,9 @@
 package io.lockstep.shard.change;
 
-import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.runtime.work.WorkMeter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,6 +29,7 @@ final class SortedRuns {
         for (changes.start(pages, getEndPosition(usable), endPosition); changes.advance(); ) {
             meter.addUnits(ChangeBuffer.SORT_UNITS_PER_CHANGE);
             positions.add(changes.getPosition());
+            BackgroundScheduler.yieldIfDue(positions.size());
         }
         List<Run> extended = new ArrayList<>(usable);
         while (!extended.isEmpty() && extended.getLast().positions().length < 2 * positions.size()) {
@@ -37,8 +37,9 @@ final class SortedRuns {
             meter.addUnits((long) ChangeBuffer.SORT_UNITS_PER_CHANGE * older.length);
             positions.addElements(0, older);
         }
-        new ChangeSorter().sort(pages, positions.elements(), positions.size());
-        extended.add(new Run(listNewestChanges(pages, positions), endPosition));
+
+        extended.add(
+                new Run(new ChangeSorter().sortNewest(pages, positions.elements(), positions.size()), endPosition));
         if (endPosition > getEndPosition(runs)) {
             runs = extended;
         }
@@ -66,19 +67,5 @@ final class SortedRuns {
 
     private static long getEndPosition(List<Run> runs) {
         return runs.isEmpty() ? 0 : runs.getLast().endPosition();
-    }
-
-    private static long[] listNewestChanges(ChangePage[] pages, LongArrayList sortedPositions) {
-        long[] positions = sortedPositions.elements();
-        RowChangeCursor[] changes = {new RowChangeCursor(), new RowChangeCursor()};
-        int keyCount = 0;
-        for (int index = 0; index < sortedPositions.size(); index++) {
-            ChangePage.readChange(pages, positions[index], changes[index & 1]);
-            if (index == 0 || RowKey.compareKeys(changes[0], changes[1]) != 0) {
-                keyCount++;
-            }
-            positions[keyCount - 1] = positions[index];
-        }
-        return Arrays.copyOf(positions, keyCount);
     }
 }

@@ -5,12 +5,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cache from byte strings to byte strings, without an object per entry. New and used entries go to the young of two
- * generations. When that is full it becomes the old one, whose other entries are thereby evicted.
+ * generations. When that is full it becomes the old one, whose other entries are thereby evicted. Keys match only if their hashes do too.
  */
 final class ByteCache {
     private static final int OFFSET_BITS = 14;
@@ -30,13 +29,13 @@ final class ByteCache {
 
     private static final ByteSlice NO_VALUE = new ByteSlice();
 
-    private final LongSupplier maxBytes;
+    private final long maxGenerationBytes;
     private final ByteSlice result = new ByteSlice();
     private Generation young = new Generation();
     private Generation old = new Generation();
 
-    ByteCache(LongSupplier maxBytes) {
-        this.maxBytes = maxBytes;
+    ByteCache(long maxBytes) {
+        this.maxGenerationBytes = Math.min(maxBytes / 2, MAX_GENERATION_BYTES);
     }
 
     /** Returns a reused slice, whose bytes stay valid until the next {@link #put} of that key. */
@@ -68,8 +67,7 @@ final class ByteCache {
         }
         int pageCount = young.pageCount;
         young.put(hash, key, value);
-        if (young.pageCount > pageCount
-                && young.getSizeBytes() > Math.min(maxBytes.getAsLong() / 2, MAX_GENERATION_BYTES)) {
+        if (young.pageCount > pageCount && young.getSizeBytes() > maxGenerationBytes) {
             old = young;
             young = new Generation();
         }

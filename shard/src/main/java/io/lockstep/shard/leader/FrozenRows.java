@@ -17,7 +17,7 @@ final class FrozenRows implements RowReader, AutoCloseable {
     /** Oldest first. */
     private final List<ChangeView> unwrittenChanges;
 
-    private final TableKeyFilters.Complete keyFilters;
+    private final TableKeyFilters.Coverage keyFilters;
     private final KnownRows knownRows;
     private final StateSnapshot snapshot;
     private final RowChangeCursor change = new RowChangeCursor();
@@ -25,7 +25,7 @@ final class FrozenRows implements RowReader, AutoCloseable {
 
     FrozenRows(
             List<ChangeView> unwrittenChanges,
-            TableKeyFilters.Complete keyFilters,
+            TableKeyFilters.Coverage keyFilters,
             KnownRows knownRows,
             StateSnapshot snapshot) {
         this.unwrittenChanges = unwrittenChanges;

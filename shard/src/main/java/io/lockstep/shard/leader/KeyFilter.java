@@ -1,66 +1,47 @@
 package io.lockstep.shard.leader;
 
-import com.google.common.collect.ObjectArrays;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
- * A Bloom filter over key hashes that grows by adding layers. A key sets four bits of one word, so a test costs one
- * cache miss per layer. One thread adds; another may concurrently test for the keys added before it was handed over.
+ * A Bloom filter over the hashes of row keys, which all leaders of a lane share. A key sets four bits of one word, so a
+ * test costs one cache miss. Thread-safe.
  */
 final class KeyFilter {
-    static final int BYTES_PER_KEY = 2;
+    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-    private static final int KEYS_PER_WORD = Long.BYTES / BYTES_PER_KEY;
-    private static final int MIN_WORD_COUNT = 8192;
+    /** About a sixth of the absent keys then pass. */
+    private static final int MAX_KEYS_PER_WORD = 14;
 
-    private volatile long[][] layers;
-    private long remainingCapacity;
-    private long wordCount;
+    /** More words would not help, because different keys share their hash of 32 bits. */
+    private static final int MAX_WORD_COUNT = 1 << 25;
 
-    KeyFilter(int expectedKeyCount) {
-        wordCount = Math.max(MIN_WORD_COUNT, Math.ceilDiv(expectedKeyCount, KEYS_PER_WORD));
-        layers = new long[1][(int) wordCount];
-        remainingCapacity = wordCount * KEYS_PER_WORD;
+    private final long[] words;
+    private final LongAdder keyCount = new LongAdder();
+
+    KeyFilter(long maxBytes) {
+        words = new long[Math.clamp(maxBytes / Long.BYTES, 1, MAX_WORD_COUNT)];
     }
 
     void add(int keyHash) {
-        if (remainingCapacity == 0) {
-            appendLayer(new long[Math.toIntExact(wordCount)]);
-            remainingCapacity = wordCount * KEYS_PER_WORD;
-            wordCount *= 2;
+        if (!mightContain(keyHash)) {
+            var _ = (long) WORDS.getAndBitwiseOr(words, computeWordIndex(keyHash), computeMask(keyHash));
+            keyCount.increment();
         }
-        remainingCapacity--;
-        long[] words = layers[layers.length - 1];
-        words[computeWordIndex(keyHash, words)] |= computeMask(keyHash);
-    }
-
-    /** Adds the keys of {@code other}, which must not be used again. */
-    void addAll(KeyFilter other) {
-        long[][] merged = ObjectArrays.concat(other.layers, layers, long[].class);
-        layers = merged;
-        wordCount += other.wordCount;
     }
 
     boolean mightContain(int keyHash) {
         long mask = computeMask(keyHash);
-        for (long[] words : layers) {
-            if ((words[computeWordIndex(keyHash, words)] & mask) == mask) {
-                return true;
-            }
-        }
-        return false;
+        return ((long) WORDS.getAcquire(words, computeWordIndex(keyHash)) & mask) == mask;
     }
 
-    long sizeBytes() {
-        return wordCount * Long.BYTES;
+    boolean isFull() {
+        return keyCount.sum() > (long) MAX_KEYS_PER_WORD * words.length;
     }
 
-    private void appendLayer(long[] words) {
-        long[][] extended = ObjectArrays.concat(layers, words);
-        layers = extended;
-    }
-
-    private static int computeWordIndex(int keyHash, long[] words) {
+    private int computeWordIndex(int keyHash) {
         return (int) ((Integer.toUnsignedLong(keyHash) * words.length) >>> Integer.SIZE);
     }
 

@@ -1,47 +1,40 @@
 package io.lockstep.shard.leader;
 
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.shard.change.RowKey;
 import io.lockstep.shard.change.StorageKeys;
 import io.lockstep.shard.execution.RowReader;
 import io.lockstep.sql.plan.KeyRange;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.Optional;
 
-/** Collects the key hashes of one table in several parts. One thread uses it at a time. */
+/** Adds the keys of one table to a filter, in several parts. One thread uses it at a time. */
 final class KeyScan {
-    private final IntArrayList hashes = new IntArrayList();
+    private final KeyFilter filter;
     private final byte[] endKey;
     private byte[] nextKey;
+    private long keyCount;
 
-    KeyScan(int shardId, long storageId) {
+    KeyScan(int shardId, int storageId, KeyFilter filter) {
+        this.filter = filter;
         nextKey = StorageKeys.forRow(shardId, storageId, KeyRange.ALL.start());
         endKey = StorageKeys.forRow(shardId, storageId, KeyRange.ALL.end());
     }
 
-    /** Continues until it has {@code maxKeyCount} keys in total. Returns a filter of them if the table has no further key. Blocks. */
-    Optional<KeyFilter> continueScan(RowReader rows, long maxKeyCount) {
+    /** Continues until it has added {@code maxKeyCount} keys in total, and returns whether the table has no further key. Blocks. */
+    boolean continueScan(RowReader rows, long maxKeyCount) {
         byte[] startKey = nextKey;
         nextKey = endKey;
         RowKey key = new RowKey();
         rows.scan(startKey, endKey, false, entry -> {
             key.setToStorageKey(entry.getKey());
-            if (hashes.size() >= maxKeyCount) {
+            if (keyCount >= maxKeyCount) {
                 nextKey = key.toByteArray();
                 return false;
             }
-            return hashes.add(key.getHash());
+            BackgroundScheduler.yieldIfDue(keyCount++);
+            filter.add(key.getHash());
+            return true;
         });
-        if (!Arrays.equals(nextKey, endKey)) {
-            hashes.trim();
-            return Optional.empty();
-        }
-        KeyFilter filter = new KeyFilter(hashes.size());
-        hashes.intStream().forEach(filter::add);
-        return Optional.of(filter);
-    }
-
-    long getSizeBytes() {
-        return (long) hashes.size() * Integer.BYTES;
+        return Arrays.equals(nextKey, endKey);
     }
 }

@@ -10,7 +10,7 @@ final class KnownRows {
     private final ByteCache keys;
 
     KnownRows(long maxBytes) {
-        this.keys = new ByteCache(() -> maxBytes);
+        this.keys = new ByteCache(maxBytes);
     }
 
     synchronized boolean contains(RowKey key) {

@@ -170,6 +170,10 @@ final class LeaderLog {
         }
     }
 
+    void onTick() {
+        rows.onTick();
+    }
+
     void onApplied() {
         while (!largeProposals.isEmpty() && largeProposals.element().index() <= state.appliedIndex()) {
             services.writeSets.release(largeProposals.remove().heapBytes());

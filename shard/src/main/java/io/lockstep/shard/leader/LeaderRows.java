@@ -21,12 +21,15 @@ final class LeaderRows implements RowReader {
     private final int shardId;
     private final StateStore store;
     private final ReadBudget budget;
-    private final LongSupplier maxCacheBytes;
+    private final LongSupplier maxKnownRowsBytes;
     private final TableKeyFilters keyFilters;
     private final UnwrittenChanges unwrittenChanges;
 
     /** The rows that were read from the store or updated, which predicts that they are read again. */
     private final ByteCache cache;
+
+    /** Is added to the hashes in the lane's cache, so that the rows of an earlier leader of this shard never match. */
+    private final int cacheEpoch;
 
     private final RowChangeCursor change;
     private final RowKey changedKey;
@@ -50,10 +53,11 @@ final class LeaderRows implements RowReader {
         this.shardId = state.shardId();
         this.store = services.store.data();
         this.budget = services.readBudget;
-        this.maxCacheBytes = services::getRowCacheBytesPerLeader;
+        this.maxKnownRowsBytes = services::getKnownRowsBytesPerLeader;
         this.keyFilters = new TableKeyFilters(state.shardId(), services, this::freeze);
         this.unwrittenChanges = state.unwrittenChanges();
-        this.cache = new ByteCache(maxCacheBytes);
+        this.cache = services.rowCache;
+        this.cacheEpoch = services.startedLeaderCount++;
         this.change = services.rowScratch.change();
         this.changedKey = services.rowScratch.key();
         this.row = services.rowScratch.row();
@@ -62,10 +66,10 @@ final class LeaderRows implements RowReader {
 
     @Override
     public @Nullable ByteSlice get(RowKey key) {
-        if (keyFilters.getComplete().provesAbsent(key)) {
+        if (keyFilters.coverage().provesAbsent(key)) {
             return null;
         }
-        ByteSlice cached = cache.get(key.getHash(), key.getBytes());
+        ByteSlice cached = cache.get(key.getHash() + cacheEpoch, key.getBytes());
         if (cached != null) {
             return cached;
         }
@@ -79,7 +83,7 @@ final class LeaderRows implements RowReader {
         if (stored == null) {
             return null;
         }
-        cache.put(key.getHash(), key.getBytes(), row.wrap(stored));
+        cache.put(key.getHash() + cacheEpoch, key.getBytes(), row.wrap(stored));
         return row;
     }
 
@@ -96,9 +100,9 @@ final class LeaderRows implements RowReader {
 
     FrozenRows freeze() {
         if (knownRows == null) {
-            knownRows = new KnownRows(maxCacheBytes.getAsLong() / 2);
+            knownRows = new KnownRows(maxKnownRowsBytes.getAsLong());
         }
-        return new FrozenRows(listUnwrittenChanges(), keyFilters.getComplete(), knownRows, store.openSnapshot());
+        return new FrozenRows(listUnwrittenChanges(), keyFilters.coverage(), knownRows, store.openSnapshot());
     }
 
     private List<ChangeView> listUnwrittenChanges() {
@@ -106,7 +110,11 @@ final class LeaderRows implements RowReader {
     }
 
     void onCatalogChanged() {
-        keyFilters.clear();
+        keyFilters.onCatalogChanged();
+    }
+
+    void onTick() {
+        keyFilters.onTick();
     }
 
     /** Adds the transaction that has been proposed as entry {@code index}. */
@@ -115,7 +123,7 @@ final class LeaderRows implements RowReader {
         for (change.wrapEntry(payload.array(), 0, payload.size()); change.next(); ) {
             changedKey.setToChange(shardId, change);
             if (change.hasBefore()) {
-                cache.put(changedKey.getHash(), changedKey.getBytes(), change.getAfter(row));
+                cache.put(changedKey.getHash() + cacheEpoch, changedKey.getBytes(), change.getAfter(row));
             } else {
                 keyFilters.onInserted(changedKey);
             }

@@ -42,6 +42,13 @@ public final class LeaderServices {
     final LeaderRows.Scratch rowScratch = new LeaderRows.Scratch();
     final EntryEncoder entryEncoder = new EntryEncoder();
     final ByteWriter requestRecord = new ByteWriter();
+    final ByteCache rowCache;
+    KeyFilter keyFilter;
+
+    /** How many key filters have been replaced because they were full. */
+    int fullFilterCount;
+
+    int startedLeaderCount;
     int leaderCount;
     int offLoopRequestCount;
     long activeRequestBytes;
@@ -52,7 +59,7 @@ public final class LeaderServices {
     private final List<Execution> spareExecutions = new ArrayList<>();
     private final List<WriteSet> spareWriteSets = new ArrayList<>();
 
-    /** Key filters and active requests each get a third of {@code memoryBytes}, and the row and reference caches a sixth. */
+    /** Active requests get a third of {@code memoryBytes}. The key filter and the caches of rows, references and {@link KnownRows} each get a sixth. */
     public LeaderServices(
             NodeRuntime runtime,
             Endpoint endpoint,
@@ -72,6 +79,8 @@ public final class LeaderServices {
         this.replication = replication;
         this.memoryBytes = memoryBytes;
         this.plans = new PlanCache(Math.clamp(memoryBytes / 6, MIN_PLAN_CACHE_BYTES, MAX_PLAN_CACHE_BYTES));
+        this.rowCache = new ByteCache(memoryBytes / 6);
+        this.keyFilter = new KeyFilter(memoryBytes / 6);
         this.readBudget = new ReadBudget(loop);
         this.references = new ReferenceChecker(
                 loop, cluster, new ShardClient(runtime, replication.lane(), cluster), memoryBytes / 6);
@@ -80,12 +89,16 @@ public final class LeaderServices {
         this.offLoopCounter = runtime.metrics().counter("lockstep.shard.off.loop.requests");
     }
 
-    long getRowCacheBytesPerLeader() {
+    long getKnownRowsBytesPerLeader() {
         return memoryBytes / 6 / Math.max(1, leaderCount);
     }
 
-    long getFilterBytesPerLeader() {
-        return memoryBytes / 3 / Math.max(1, leaderCount);
+    /** Keys cannot be removed from a filter, so only a new one is free of deleted rows and of other leaders' shards. */
+    void replaceKeyFilterIfFull() {
+        if (keyFilter.isFull()) {
+            keyFilter = new KeyFilter(memoryBytes / 6);
+            fullFilterCount++;
+        }
     }
 
     Execution takeExecution() {

@@ -49,7 +49,7 @@ final class ReferenceChecker {
         this.loop = loop;
         this.cluster = cluster;
         this.client = client;
-        this.coveredKeys = new ByteCache(() -> maxCacheBytes);
+        this.coveredKeys = new ByteCache(maxCacheBytes);
     }
 
     /** Returns those of {@code references} that are not cached, and need a {@link #check}. */

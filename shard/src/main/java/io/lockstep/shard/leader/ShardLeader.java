@@ -255,6 +255,7 @@ public final class ShardLeader {
 
     public void onTick() {
 
+        log.onTick();
         transactions.onTick();
     }
 

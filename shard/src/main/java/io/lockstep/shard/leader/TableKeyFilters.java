@@ -1,140 +1,130 @@
 package io.lockstep.shard.leader;
 
+import com.google.common.math.LongMath;
 import io.lockstep.shard.change.RowKey;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's filters over all primary keys of the tables that receive many insertions. Every insertion looks up an
- * absent key, which costs the store more than the rest of the statement; see journal/shard-write-path.md.
+ * Puts all primary keys of a leader's tables that receive many insertions into the lane's {@link KeyFilter}. Every
+ * insertion looks up an absent key, which costs the store more than the rest of the statement; see
+ * journal/shard-write-path.md.
  *
- * <p>Building a filter scans the table. The scan pauses after a number of rows proportional to the insertions so far,
- * and continues after twice as many, so a large table with few insertions costs little.
+ * <p>That needs a scan of the table. The scan pauses after a number of rows proportional to the insertions so far, and
+ * continues after twice as many, so a large table with few insertions costs little.
  */
 final class TableKeyFilters {
-    private static final int FIRST_BUILD_INSERTION_COUNT = 256;
-    private static final int SCANNED_ROWS_PER_INSERTION = 64;
+    private static final int FIRST_SCAN_INSERTION_COUNT = 256;
+    private static final int MAX_SCANNED_ROWS_PER_INSERTION = 64;
+
+    /** Bounds the states of dropped tables. */
+    private static final int MAX_TABLE_COUNT = 256;
 
     private static final class TableState {
         long insertionCount;
-        long nextBuildInsertionCount = FIRST_BUILD_INSERTION_COUNT;
-        /** Receives every key inserted since its build started. */
-        @Nullable
-        KeyFilter filter;
+        long nextScanInsertionCount = FIRST_SCAN_INSERTION_COUNT;
 
-        /** The incomplete scan for {@link #filter}, unless it is running. */
+        /** Once it is set, the filter receives every inserted key. */
         @Nullable
-        KeyScan pausedScan;
+        KeyScan scan;
 
-        long getSizeBytes() {
-            return (filter == null ? 0 : filter.sizeBytes()) + (pausedScan == null ? 0 : pausedScan.getSizeBytes());
+        boolean isScanning;
+    }
+
+    /** The tables, by ascending storage id, of which {@code filter} has every key. */
+    record Coverage(KeyFilter filter, int[] storageIds) {
+        boolean includes(int storageId) {
+            return Arrays.binarySearch(storageIds, storageId) >= 0;
+        }
+
+        boolean provesAbsent(RowKey rowKey) {
+            return includes(rowKey.keySpace()) && !filter.mightContain(rowKey.getHash());
         }
     }
 
     private final int shardId;
     private final LeaderServices services;
     private final Supplier<FrozenRows> freezer;
-    private final Long2ObjectMap<TableState> tables = new Long2ObjectOpenHashMap<>();
-    private Complete complete = new Complete(new Long2ObjectOpenHashMap<>());
-
-    /** The filters that hold every key of their table, by storage id. The map is never modified. */
-    record Complete(Long2ObjectMap<KeyFilter> filters) {
-        boolean provesAbsent(RowKey rowKey) {
-            KeyFilter filter = filters.get(rowKey.keySpace());
-            return filter != null && !filter.mightContain(rowKey.getHash());
-        }
-    }
+    private final Int2ObjectMap<TableState> incompleteTables = new Int2ObjectOpenHashMap<>();
+    private Coverage coverage;
 
     TableKeyFilters(int shardId, LeaderServices services, Supplier<FrozenRows> freezer) {
         this.shardId = shardId;
         this.services = services;
         this.freezer = freezer;
+        this.coverage = new Coverage(services.keyFilter, new int[0]);
     }
 
-    Complete getComplete() {
-        return complete;
+    Coverage coverage() {
+        return coverage;
     }
 
     /** Records a row that the rows returned by the freezer now include. */
     void onInserted(RowKey rowKey) {
-        long storageId = rowKey.keySpace();
-        TableState table = tables.computeIfAbsent(storageId, _ -> new TableState());
-        table.insertionCount++;
-        if (table.filter != null) {
-            long previousBytes = table.filter.sizeBytes();
-            table.filter.add(rowKey.getHash());
-            if (table.filter.sizeBytes() > previousBytes && computeFreeBytes() < 0) {
-                discardFilter(storageId, table);
-            }
+        int storageId = rowKey.keySpace();
+        if (coverage.includes(storageId)) {
+            coverage.filter().add(rowKey.getHash());
+            return;
         }
-        if (table.insertionCount >= table.nextBuildInsertionCount
-                && (table.filter == null || table.pausedScan != null)) {
-            buildFilter(storageId, table);
+        TableState table = incompleteTables.computeIfAbsent(storageId, _ -> new TableState());
+        if (table.scan != null) {
+            coverage.filter().add(rowKey.getHash());
+        }
+        if (++table.insertionCount >= table.nextScanInsertionCount && !table.isScanning) {
+            continueScan(storageId, table);
         }
     }
 
-    /** Discards all filters, which frees those of dropped tables. */
-    void clear() {
-        tables.forEach(this::discardFilter);
-        tables.clear();
+    void onCatalogChanged() {
+        if (incompleteTables.size() + coverage.storageIds().length > MAX_TABLE_COUNT) {
+            restart();
+        }
     }
 
-    private void buildFilter(long storageId, TableState table) {
-        KeyScan scan = Objects.requireNonNullElseGet(table.pausedScan, () -> new KeyScan(shardId, storageId));
-        table.pausedScan = null;
-        long maxRowCount = Math.min(
-                table.insertionCount * SCANNED_ROWS_PER_INSERTION, computeFreeBytes() / KeyFilter.BYTES_PER_KEY);
-        KeyFilter filter = Objects.requireNonNullElseGet(table.filter, () -> new KeyFilter(0));
-        table.filter = filter;
+    void onTick() {
+        services.replaceKeyFilterIfFull();
+        if (!coverage.filter().equals(services.keyFilter)) {
+            restart();
+        }
+    }
+
+    private void restart() {
+        incompleteTables.clear();
+        coverage = new Coverage(services.keyFilter, new int[0]);
+    }
+
+    private void continueScan(int storageId, TableState table) {
+        KeyScan scan =
+                Objects.requireNonNullElseGet(table.scan, () -> new KeyScan(shardId, storageId, coverage.filter()));
+        table.scan = scan;
+        table.isScanning = true;
+        // If the tables do not fit, their scans fill one filter after another.
+        long maxKeyCount = table.insertionCount
+                * Math.ceilDiv(MAX_SCANNED_ROWS_PER_INSERTION, LongMath.saturatedPow(4, services.fullFilterCount));
         FrozenRows frozen = freezer.get();
         services.store
                 .filterReads()
                 .submitLong(
                         () -> {
                             try (frozen) {
-                                return scan.continueScan(frozen, maxRowCount);
+                                return scan.continueScan(frozen, maxKeyCount);
                             }
                         },
-                        scanned -> {
-                            if (!filter.equals(table.filter)) {
-                                return;
-                            }
-                            if (scanned.isEmpty()) {
-                                pauseScan(storageId, table, scan);
-                            } else {
-                                filter.addAll(scanned.orElseThrow());
-                                replaceComplete(filters -> filters.put(storageId, filter));
+                        isComplete -> {
+                            table.isScanning = false;
+                            table.nextScanInsertionCount *= 2;
+                            if (isComplete && incompleteTables.remove(storageId, table)) {
+                                coverage = new Coverage(
+                                        coverage.filter(),
+                                        IntStream.concat(Arrays.stream(coverage.storageIds()), IntStream.of(storageId))
+                                                .sorted()
+                                                .toArray());
                             }
                         });
-    }
-
-    private void pauseScan(long storageId, TableState table, KeyScan scan) {
-        table.pausedScan = scan;
-        table.nextBuildInsertionCount *= 2;
-        if (computeFreeBytes() < 0) {
-            discardFilter(storageId, table);
-        }
-    }
-
-    private void discardFilter(long storageId, TableState table) {
-        table.filter = null;
-        table.pausedScan = null;
-        table.nextBuildInsertionCount = 2 * table.insertionCount;
-        replaceComplete(filters -> filters.remove(storageId));
-    }
-
-    private void replaceComplete(Consumer<Long2ObjectMap<KeyFilter>> modification) {
-        Long2ObjectMap<KeyFilter> filters = new Long2ObjectOpenHashMap<>(complete.filters());
-        modification.accept(filters);
-        complete = new Complete(filters);
-    }
-
-    private long computeFreeBytes() {
-        return services.getFilterBytesPerLeader()
-                - tables.values().stream().mapToLong(TableState::getSizeBytes).sum();
     }
 }

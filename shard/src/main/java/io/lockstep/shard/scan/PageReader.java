@@ -6,6 +6,7 @@ import io.lockstep.protocol.shard.ShardMessage.ScanRequest;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.change.OverlayScan;
@@ -45,6 +46,7 @@ final class PageReader {
     private final ByteWriter rows = new ByteWriter();
     private @Nullable FragmentExecution fragment;
     private int rowCount;
+    private int scannedRowCount;
     private int scannedBytes;
     private final int maxRowBytes;
     private int refusedRowBytes;
@@ -150,6 +152,7 @@ final class PageReader {
             unreadKey = entry.getKey().toByteArray();
             return false;
         }
+        BackgroundScheduler.yieldIfDue(++scannedRowCount);
         ByteSlice row = entry.getValue();
         scannedBytes += 1 + row.length();
         if (fragment != null) {

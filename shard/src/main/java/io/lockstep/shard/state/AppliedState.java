@@ -7,6 +7,7 @@ import io.lockstep.protocol.shard.RowChangeCursor;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.shard.change.ChangeView;
 import io.lockstep.shard.change.MergedChanges;
 import io.lockstep.shard.change.RowKey;
@@ -47,8 +48,10 @@ public final class AppliedState {
             metadata.forEach((metadataKey, bytes) ->
                     output.write(key.wrap(metadataKey), bytes == null ? null : value.wrap(bytes)));
             RowKey rowKey = new RowKey();
+            long changeCount = 0;
             MergedChanges merged = new MergedChanges(changes, false);
             for (RowChangeCursor change = merged.readNextChange(); change != null; change = merged.readNextChange()) {
+                BackgroundScheduler.yieldIfDue(changeCount++);
                 rowKey.setToChange(shardId, change);
                 output.write(rowKey.getBytes(), change.getAfter(value));
             }

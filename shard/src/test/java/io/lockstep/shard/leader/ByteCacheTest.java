@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ByteCacheTest {
-    private final ByteCache cache = new ByteCache(() -> 256 << 10);
+    private final ByteCache cache = new ByteCache(256 << 10);
 
     @Test
     void returnsTheLastValueOrNothing() {

@@ -44,12 +44,13 @@ class KeyScanTest {
         for (int i = 0; i < 1000; i++) {
             keys.add(Bytes.concat(PREFIX, Ints.toByteArray(i)));
         }
-        var scan = new KeyScan(3, 7);
+        KeyFilter filter = new KeyFilter(1 << 16);
+        var scan = new KeyScan(3, 7, filter);
 
-        assertThat(scan.continueScan(rows, 300)).isEmpty();
-        assertThat(scan.continueScan(rows, 100)).isEmpty();
-        assertThat(scan.continueScan(rows, 999)).isEmpty();
-        KeyFilter filter = scan.continueScan(rows, 1000).orElseThrow();
+        assertThat(scan.continueScan(rows, 300)).isFalse();
+        assertThat(scan.continueScan(rows, 100)).isFalse();
+        assertThat(scan.continueScan(rows, 999)).isFalse();
+        assertThat(scan.continueScan(rows, 1000)).isTrue();
 
         assertThat(keys).allMatch(key -> {
             RowKey rowKey = new RowKey();
