@@ -37,6 +37,12 @@ public final class PackedParameters {
         return buffer.array();
     }
 
+    /** Returns the row in an array that no Bind overwrites. */
+    public byte[] toByteArray() {
+        pack();
+        return isLarge() && buffer.array().length == buffer.size() ? buffer.array() : buffer.toByteArray();
+    }
+
     public int length() {
         pack();
         return buffer.size();
@@ -60,6 +66,9 @@ public final class PackedParameters {
         if (!isPacked) {
             buffer.reset();
             RowCodec.write(buffer, requireNonNull(values));
+            if (isLarge()) {
+                buffer.trimToSize();
+            }
             isPacked = true;
         }
     }

@@ -34,7 +34,7 @@ public final class ValueDecoder {
     }
 
     /** Appends the result of {@link #decode} to {@code row}. Integers and unconstrained text need no object. */
-    static void writeField(
+    public static void writeField(
             byte[] bytes, int offset, int length, SqlType type, boolean isBinary, ZoneId timeZone, ByteWriter row) {
         long integer = tryParseInteger(bytes, offset, length, type, isBinary);
         if (integer != NOT_PARSED) {

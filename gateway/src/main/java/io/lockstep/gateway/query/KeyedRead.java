@@ -2,11 +2,11 @@ package io.lockstep.gateway.query;
 
 import com.google.common.collect.Lists;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
@@ -16,6 +16,7 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.packed.MeteredRows;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanQuery;
@@ -100,39 +101,40 @@ final class KeyedRead {
     }
 
     LoopFuture<RowSource> open(StatementContext context, ByteKey key) {
-        List<ShardStatement> statements =
-                Lists.transform(scans, scan -> new ShardStatement(scan, context.parameters()));
-        return readScans(context.session(), key, statements).thenApply(results -> {
-            if (remainder instanceof Plan.SystemScan) {
-                return RowSource.of(results.getFirst().decodeRowsLazily());
-            }
-            ScanProvider provider = query -> {
-                String name = query.scan().name();
-                return name.startsWith(RESULT_PREFIX)
-                        ? RowSource.of(results.get(Integer.parseInt(name.substring(RESULT_PREFIX.length())))
-                                .decodeRowsLazily())
-                        : RowSources.openSystemView(context.session(), name);
-            };
-            return RowSources.holdMemory(
-                    context.session(),
-                    StatementResult.sumPackedBytes(results),
-                    "the rows under a shard key value",
-                    () -> ClusterScans.execute(remainder, context, provider));
-        });
+        Session session = context.session();
+        LoopFuture<byte[]> packing = SessionWork.compute(session, () -> MeteredRows.encodeRow(context.parameters()));
+        return packing.thenCompose(parameters -> readScans(session, key, parameters))
+                .thenApply(results -> {
+                    if (remainder instanceof Plan.SystemScan) {
+                        return RowSource.of(results.getFirst().decodeRowsLazily());
+                    }
+                    ScanProvider provider = query -> {
+                        String name = query.scan().name();
+                        return name.startsWith(RESULT_PREFIX)
+                                ? RowSource.of(results.get(Integer.parseInt(name.substring(RESULT_PREFIX.length())))
+                                        .decodeRowsLazily())
+                                : RowSources.openSystemView(context.session(), name);
+                    };
+                    return RowSources.holdMemory(
+                            context.session(),
+                            StatementResult.sumPackedBytes(results),
+                            "the rows under a shard key value",
+                            () -> ClusterScans.execute(remainder, context, provider));
+                });
     }
 
-    private static LoopFuture<List<StatementResult>> readScans(
-            Session session, ByteKey key, List<ShardStatement> statements) {
+    private LoopFuture<List<StatementResult>> readScans(Session session, ByteKey key, byte[] parameters) {
+        List<ShardCall> calls = List.copyOf(Lists.transform(scans, scan -> ShardCall.ofQuery(scan, parameters)));
         Transaction transaction = session.transaction();
         if (transaction.isolation().locksReads()
                 || session.coordinator().rows().getLockedKeys().contains(key)) {
-            List<ShardCall> calls = statements.stream().map(ShardCall::ofQuery).toList();
+
             calls.forEach(call -> transaction.enqueue(key, call));
             return session.coordinator().rows().flush().thenApply(_ -> Lists.transform(calls, ShardCall::getResult));
         }
         transaction.isolation().recordReadWithoutLock();
-        return session.callShard(() ->
-                        session.lane().shards().read(key.bytes(), statements, transaction.createStatementOptions()))
+        return session.callShard(
+                        () -> session.lane().shards().read(key.bytes(), calls, transaction.createStatementOptions()))
                 .thenApply(ShardResult::statements);
     }
 }

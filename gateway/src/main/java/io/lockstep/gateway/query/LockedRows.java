@@ -8,7 +8,6 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.protocol.shard.ShardPlan;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
@@ -113,7 +112,7 @@ final class LockedRows {
         ShardPlan allRows = ShardPlan.ofQuery(catalog, requireNonNull(ScanQuery.match(Plans.scanTable(table))));
         List<ShardCall> calls = new ArrayList<>();
         for (ByteKey key : session.coordinator().rows().getLockedKeys()) {
-            calls.add(ShardCall.ofQuery(new ShardStatement(allRows, new Object[0])));
+            calls.add(ShardCall.ofQuery(allRows, new byte[0]));
             session.transaction().enqueue(key, calls.getLast());
         }
         return calls;

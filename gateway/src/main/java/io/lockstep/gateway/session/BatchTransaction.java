@@ -9,7 +9,6 @@ import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
-import io.lockstep.storage.RowCodec;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -32,13 +31,9 @@ public final class BatchTransaction implements LockWaitReporter.Wait {
 
     /** Runs a write once per row of {@code batch}, atomically. Several batches may be in flight. */
     public static void commitBatch(
-            Session session,
-            ShardPlan plan,
-            @Nullable Object[] parameters,
-            ParameterBatch batch,
-            Consumer<ShardResult> callback) {
+            Session session, ShardPlan plan, byte[] parameters, ParameterBatch batch, Consumer<ShardResult> callback) {
         new BatchTransaction(session, batch.listShardKeys())
-                .commit(new ShardStatement(plan, RowCodec.encode(parameters), batch.toPackedRows(), false), callback);
+                .commit(new ShardStatement(plan, parameters, batch.toPackedRows(), false), callback);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.lockstep.gateway.session;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import java.util.function.Supplier;
@@ -19,6 +20,27 @@ public final class SessionWork {
         } catch (SqlException e) {
             return LoopFuture.failedFuture(e);
         }
+    }
+
+    /** Like {@link #compute}, for {@code work} without a result. It allocates nothing if the work is cheap. */
+    public static LoopFuture<Void> run(Session session, Runnable work) {
+        WorkMeter meter = WorkMeter.getCurrent();
+        long previousLimit = meter.startBudget();
+        try {
+            work.run();
+            return LoopFuture.DONE;
+        } catch (SqlException e) {
+            return LoopFuture.failedFuture(e);
+        } catch (WorkInterruption _) {
+            // The work is repeated off the loop below, once the budget has ended.
+        } finally {
+            meter.endBudget(previousLimit);
+        }
+        return computeOffLoop(session, () -> {
+                    work.run();
+                    return work;
+                })
+                .thenAccept(_ -> {});
     }
 
     /**

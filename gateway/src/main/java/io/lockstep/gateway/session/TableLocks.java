@@ -61,12 +61,16 @@ public final class TableLocks {
     public LoopFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write) {
         return session.awaitCatalogAfter(staleVersion).thenCompose(catalog -> {
             session.schema().provisionalChanges().checkInEffect(catalog);
-            TableLock conflict = findConflict(
-                    catalog,
-                    lock -> lock.tableIds().contains(write.replan(catalog).tableId()));
-            return conflict == null
-                    ? LoopFuture.completedFuture(catalog)
-                    : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write));
+            if (findConflict(catalog, _ -> true) == null) {
+                return LoopFuture.completedFuture(catalog);
+            }
+            return SessionWork.compute(session, () -> write.replan(catalog)).thenCompose(plan -> {
+                TableLock conflict =
+                        findConflict(catalog, lock -> lock.tableIds().contains(plan.tableId()));
+                return conflict == null
+                        ? LoopFuture.completedFuture(catalog)
+                        : awaitRelease(conflict).thenCompose(_ -> awaitWritableCatalog(catalog.version(), write));
+            });
         });
     }
 

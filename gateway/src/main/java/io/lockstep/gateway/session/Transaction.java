@@ -8,6 +8,7 @@ import io.lockstep.gateway.transaction.RowParticipant;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.TransactionContext;
 import io.lockstep.protocol.cluster.LockId;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
@@ -152,8 +153,11 @@ public final class Transaction implements TransactionContext {
     }
 
     @Override
-    public LoopFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write) {
-        return session.schema().tableLocks().awaitWritableCatalog(staleVersion, write);
+    public LoopFuture<ShardPlan> replanWhenWritable(long staleVersion, ShardCall.Replanner write) {
+        return session.schema()
+                .tableLocks()
+                .awaitWritableCatalog(staleVersion, write)
+                .thenCompose(catalog -> SessionWork.compute(session, () -> write.replan(catalog)));
     }
 
     @Override

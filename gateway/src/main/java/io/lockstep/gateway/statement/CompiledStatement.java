@@ -120,15 +120,19 @@ final class CompiledStatement {
 
     PreparedWrite getWrite() {
         if (write == null) {
-            write = new PreparedWrite(catalog, requireNonNull(findWrite(command())), newer -> {
-                BoundStatement rebound = rebinder.apply(newer);
-                if (!listInputTypes(rebound).equals(listInputTypes(bound))) {
-                    throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "a concurrent schema change altered the types of the statement's input");
-                }
-                return requireNonNull(findWrite(rebound.command()));
-            });
+            write = new PreparedWrite(
+                    catalog,
+                    requireNonNull(findWrite(command())),
+                    bound.parameterTypes().size(),
+                    newer -> {
+                        BoundStatement rebound = rebinder.apply(newer);
+                        if (!listInputTypes(rebound).equals(listInputTypes(bound))) {
+                            throw new SqlException(
+                                    SqlState.SERIALIZATION_FAILURE,
+                                    "a concurrent schema change altered the types of the statement's input");
+                        }
+                        return requireNonNull(findWrite(rebound.command()));
+                    });
         }
         return write;
     }

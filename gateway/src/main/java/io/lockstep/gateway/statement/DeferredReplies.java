@@ -2,7 +2,8 @@ package io.lockstep.gateway.statement;
 
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
-import io.lockstep.gateway.write.WriteOutcome;
+import io.lockstep.gateway.transaction.WriteOutcome;
+import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.pgwire.FormatCodes;
 import io.lockstep.pgwire.OutputBuffer;
 import io.lockstep.pgwire.SessionMemory;
@@ -14,9 +15,9 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.type.ValueCosts;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +28,9 @@ import java.util.function.Supplier;
 final class DeferredReplies {
     private static final int MAX_DEFERRED_BYTES = 1 << 20;
     private static final int BYTES_PER_REPLY = 256;
+
+    /** Fewer bytes of returned rows are too cheap to encode to need the work meter. */
+    private static final int MAX_UNMETERED_BYTES = 1 << 10;
 
     private record Reply(
             int outputOffset,
@@ -44,7 +48,6 @@ final class DeferredReplies {
     private final List<UndoAction> undoActions = new ArrayList<>();
     private long reservedBytes;
     private boolean lacksMemory;
-    private boolean hasReturnedRows;
 
     DeferredReplies(Session session) {
         this.session = session;
@@ -65,7 +68,6 @@ final class DeferredReplies {
     void add(Portal portal, String command, WriteOutcome outcome) {
         replies.add(new Reply(
                 output.defer(), portal.statement(), portal.formats(), portal.isUndescribed(), command, outcome));
-        hasReturnedRows |= portal.statement().returnsRows();
         // The queued write keeps its parameters after the portal is closed, unless it is sent at once.
         long byteCount = BYTES_PER_REPLY + portal.parameterBytes();
         lacksMemory = isFull() || !session.connection().memory().tryReserve(byteCount);
@@ -87,13 +89,22 @@ final class DeferredReplies {
         if (replies.isEmpty()) {
             return request;
         }
-        if (!hasReturnedRows) {
-            return request.whenComplete(
-                    (_, failure) -> writeReplies(countSucceeded(failure != null && isImplicitCommit), List.of()));
+        return request.handleCompose((_, failure) -> {
+            int replyCount = countSucceeded(failure != null && isImplicitCommit);
+            if (sumReturnedBytes(replyCount) > MAX_UNMETERED_BYTES) {
+                return encodeAndWriteReplies(replyCount).thenCompose(_ -> request);
+            }
+            writeReplies(replyCount, List.of());
+            return request;
+        });
+    }
+
+    private long sumReturnedBytes(int replyCount) {
+        long byteCount = 0;
+        for (int index = 0; index < replyCount; index++) {
+            byteCount += replies.get(index).outcome.sumReturnedBytes();
         }
-        return request.handle((_, failure) -> countSucceeded(failure != null && isImplicitCommit))
-                .thenCompose(this::encodeAndWriteReplies)
-                .thenCompose(_ -> request);
+        return byteCount;
     }
 
     private int countSucceeded(boolean failsLastReply) {
@@ -107,11 +118,10 @@ final class DeferredReplies {
 
     /** The writes may have committed, so a cancellation does not stop this. */
     private LoopFuture<Void> encodeAndWriteReplies(int replyCount) {
-        List<Supplier<ByteWriter>> encoders = replies.subList(0, replyCount).stream()
-                .map(this::createRowsEncoder)
-                .toList();
-        Supplier<List<ByteWriter>> encoding =
-                () -> encoders.stream().map(Supplier::get).toList();
+        List<Reply> succeeded = List.copyOf(replies.subList(0, replyCount));
+        ZoneId timeZone = session.settings().timeZone();
+        Supplier<List<ByteWriter>> encoding = () ->
+                succeeded.stream().map(reply -> encodeDataRows(reply, timeZone)).toList();
         List<ByteWriter> rows = WorkMeter.tryWithinBudget(encoding);
         if (rows != null) {
             writeReplies(replyCount, rows);
@@ -119,9 +129,7 @@ final class DeferredReplies {
         }
         SessionMemory.Allocation memory = session.connection().memory().createAllocation("the returned rows");
         return Futures.call(() -> {
-                    memory.resize(replies.subList(0, replyCount).stream()
-                            .mapToLong(reply -> reply.outcome.sumReturnedBytes())
-                            .sum());
+                    memory.resize(sumReturnedBytes(replyCount));
                     LoopFuture<List<ByteWriter>> encoded = new LoopFuture<>();
                     var _ = Computation.start(
                             session.lane().loop(), encoding, encoded::complete, encoded::completeExceptionally);
@@ -143,25 +151,26 @@ final class DeferredReplies {
                         "the transaction may have committed, but its result cannot be sent: " + cause.message());
     }
 
-    private Supplier<ByteWriter> createRowsEncoder(Reply reply) {
-        BiConsumer<ByteWriter, Object[]> encoder = reply.statement.createRowEncoder(
-                reply.formats, session.settings().timeZone());
-        return () -> {
-            ByteWriter messages = new ByteWriter();
-            if (reply.statement.returnsRows()) {
-                List<Object[]> rows = reply.outcome.decodeReturnedRows();
-                // Growth by doubling would need up to three times the size of a large result.
-                var _ = messages.reserve(Math.toIntExact(reply.outcome.sumReturnedBytes() * 17 / 16));
-                for (Object[] row : rows) {
-                    ValueCosts.chargeRow(row);
-                    encoder.accept(messages, row);
-                }
-            }
-            return messages;
-        };
+    private static ByteWriter encodeDataRows(Reply reply, ZoneId timeZone) {
+        ByteWriter messages = new ByteWriter();
+        if (reply.statement.returnsRows()) {
+            writeDataRows(reply, timeZone, messages);
+        }
+        return messages;
     }
 
-    /** {@code rows} has the DataRow messages of each reply, unless none returns rows. */
+    private static void writeDataRows(Reply reply, ZoneId timeZone, ByteWriter messages) {
+        List<Object[]> rows = reply.outcome.decodeReturnedRows();
+        // Growth by doubling would need up to three times the size of a large result.
+        var _ = messages.reserve(Math.toIntExact(reply.outcome.sumReturnedBytes() * 17 / 16));
+        for (int index = 0; index < rows.size(); index++) {
+            Object[] row = rows.get(index);
+            ValueCosts.chargeRow(row);
+            BackendMessages.writeDataRow(messages, row, reply.statement.columns(), reply.formats, timeZone);
+        }
+    }
+
+    /** {@code rows} has the DataRow messages of each reply, or is empty if they are to be encoded here. */
     private void writeReplies(int replyCount, List<ByteWriter> rows) {
         ByteWriter deferred = output.takeDeferred();
         ByteWriter out = output.writer();
@@ -173,9 +182,13 @@ final class DeferredReplies {
                     if (reply.isUndescribed) {
                         reply.statement.describeResult(out, reply.formats);
                     }
-                    output.appendMessages(
-                            rows.get(index).array(), rows.get(index).size());
-                    out = output.writer();
+                    if (rows.isEmpty()) {
+                        writeDataRows(reply, session.settings().timeZone(), out);
+                    } else {
+                        output.appendMessages(
+                                rows.get(index).array(), rows.get(index).size());
+                        out = output.writer();
+                    }
                 }
                 CommandTags.writeCompletion(out, reply.command, reply.outcome.countRows());
                 int endOffset = index + 1 < replies.size() ? replies.get(index + 1).outputOffset : deferred.size();
@@ -191,7 +204,6 @@ final class DeferredReplies {
             session.connection().memory().release(reservedBytes);
             reservedBytes = 0;
             lacksMemory = false;
-            hasReturnedRows = false;
         }
     }
 }

@@ -6,9 +6,10 @@ import io.lockstep.gateway.query.Explainer;
 import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.SchemaChanges;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
+import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.gateway.write.CopyIn;
-import io.lockstep.gateway.write.WriteOutcome;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.async.LoopFuture;
@@ -303,8 +304,7 @@ public final class StatementExecutor {
 
     private LoopFuture<Void> executeWrite(CompiledStatement statement, Portal portal, long rowLimit) {
         String tag = statement.bound().tag();
-        LoopFuture<WriteOutcome> queued =
-                statement.getWrite().execute(session, portal.parameters().decode());
+        LoopFuture<WriteOutcome> queued = statement.getWrite().execute(session, portal.parameters());
         return queued.hasSucceeded()
                 ? finishWrite(portal, tag, queued.resultNow(), rowLimit)
                 : queued.thenCompose(outcome -> finishWrite(portal, tag, outcome, rowLimit));
@@ -320,7 +320,8 @@ public final class StatementExecutor {
                 tag,
                 rowLimit,
                 replies.writeAfter(session.coordinator().rows().flush(), false)
-                        .thenApply(_ -> RowSource.of(outcome.decodeReturnedRows())));
+                        .thenCompose(_ -> SessionWork.compute(session, outcome::decodeReturnedRows))
+                        .thenApply(RowSource::of));
     }
 
     private LoopFuture<Void> commit() {

@@ -1,8 +1,6 @@
 package io.lockstep.gateway.transaction;
 
-import com.google.common.collect.Lists;
 import io.lockstep.protocol.shard.ShardResult;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.protocol.shard.StatementResult;
@@ -42,7 +40,6 @@ final class KeyTransaction {
     @Nullable
     SqlError error;
 
-    private final List<ShardStatement> queuedStatements = Lists.transform(queuedCalls, ShardCall::statement);
     private final Consumer<ShardResult> resultCallback;
 
     /** The index of the first write among the statements in effect. */
@@ -63,9 +60,9 @@ final class KeyTransaction {
 
     void sendRequest(boolean commits, StatementOptions options) {
         if (commits) {
-            shardTransaction.commit(queuedStatements, options, resultCallback);
+            shardTransaction.commit(queuedCalls, options, resultCallback);
         } else {
-            shardTransaction.execute(queuedStatements, options, resultCallback);
+            shardTransaction.execute(queuedCalls, options, resultCallback);
         }
     }
 
@@ -80,10 +77,12 @@ final class KeyTransaction {
             }
             call.setResult(statements.get(index));
         }
-        queuedCalls.subList(0, statements.size()).clear();
         error = result.error();
         if (error == null) {
+            queuedCalls.clear();
             phase = commits ? Phase.COMMITTED : Phase.LOCKED;
+        } else {
+            queuedCalls.subList(0, statements.size()).clear();
         }
     }
 

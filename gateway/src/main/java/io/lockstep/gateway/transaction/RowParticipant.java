@@ -125,9 +125,9 @@ public final class RowParticipant implements Participant {
             call.setQueuePosition(additionCount);
             key.queuedCalls.add(call);
             key.hasWrites |= call.isWrite();
-            usedTableIds.add(call.statement().plan().tableId());
+            usedTableIds.add(call.plan().tableId());
             unsentCallCount++;
-            long callBytes = call.estimateBytes();
+            long callBytes = call.countPackedBytes();
             unsentBytes += callBytes;
             totalBytes += callBytes;
         }

@@ -9,45 +9,67 @@ import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.catalog.Catalog;
+import io.lockstep.sql.type.ValueCosts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One statement for the shard of one key, and later its result. */
-public final class ShardCall {
+public final class ShardCall extends ShardStatement implements WriteOutcome {
     /** Plans a write again after a schema change. Throws 40001 if its parameters or results would differ. */
     public interface Replanner {
         ShardPlan replan(Catalog catalog);
     }
 
     private final @Nullable Replanner replanner;
-    private ShardStatement statement;
     private long queuePosition;
     private @Nullable StatementResult result;
 
-    private ShardCall(ShardStatement statement, @Nullable Replanner replanner) {
-        this.statement = statement;
+    private ShardCall(
+            ShardPlan plan,
+            byte[] parameters,
+            byte @Nullable [] rows,
+            boolean isPartial,
+            @Nullable Replanner replanner) {
+        super(plan, parameters, rows, isPartial);
         this.replanner = replanner;
     }
 
-    public static ShardCall ofQuery(ShardStatement statement) {
-        return new ShardCall(statement, null);
+    public static ShardCall ofQuery(ShardPlan plan, byte[] parameters) {
+        return new ShardCall(plan, parameters, null, false, null);
     }
 
-    public static ShardCall ofWrite(ShardStatement statement, Replanner replanner) {
-        return new ShardCall(statement, replanner);
+    public static ShardCall ofWrite(
+            ShardPlan plan, byte[] parameters, byte @Nullable [] rows, boolean isPartial, Replanner replanner) {
+        return new ShardCall(plan, parameters, rows, isPartial, replanner);
     }
 
-    public boolean hasResult() {
+    @Override
+    public boolean hasSucceeded() {
         return result != null;
+    }
+
+    @Override
+    public long countRows() {
+        return getResult().rowCount();
+    }
+
+    @Override
+    public long sumReturnedBytes() {
+        return getResult().packedRows().length;
+    }
+
+    @Override
+    public List<Object[]> decodeReturnedRows() {
+        ValueCosts.chargeValue(getResult().packedRows(), 1);
+        return sumReturnedBytes() >= LargeArrays.MIN_BYTES
+                ? getResult().decodeRowsLazily()
+                : getResult().decodeRows();
     }
 
     public StatementResult getResult() {
         return requireNonNull(result, "the statement has not succeeded");
-    }
-
-    ShardStatement statement() {
-        return statement;
     }
 
     boolean isWrite() {
@@ -65,10 +87,8 @@ public final class ShardCall {
 
     void setResult(StatementResult value) {
         result = value;
-        if (statement.rows() != null) {
-            // A statement keeps all its calls, whose rows may add up to the size of a transaction.
-            statement = statement.withoutRows();
-        }
+        // A statement keeps all its calls, whose rows may add up to the size of a transaction.
+        rows = null;
     }
 
     /**
@@ -90,18 +110,11 @@ public final class ShardCall {
         long staleVersion = writes.getFirst().getCatalogVersion();
         return Futures.forEach(
                 callsByStatement.keySet(),
-                write -> context.awaitWritableCatalog(staleVersion, write)
-                        .thenApply(write::replan)
-                        .thenAccept(plan -> callsByStatement
-                                .get(write)
-                                .forEach(call -> call.statement = call.statement.withPlan(plan))));
+                write -> context.replanWhenWritable(staleVersion, write)
+                        .thenAccept(newPlan -> callsByStatement.get(write).forEach(call -> call.plan = newPlan)));
     }
 
     private long getCatalogVersion() {
-        return statement.plan().catalogVersion();
-    }
-
-    long estimateBytes() {
-        return (long) statement.parameters().length + (statement.rows() == null ? 0 : statement.rows().length);
+        return plan.catalogVersion();
     }
 }

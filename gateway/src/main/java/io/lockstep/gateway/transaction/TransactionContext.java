@@ -1,11 +1,11 @@
 package io.lockstep.gateway.transaction;
 
 import io.lockstep.gateway.async.Cancellation;
+import io.lockstep.protocol.shard.ShardPlan;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.StatementOptions;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.async.LoopFuture;
-import io.lockstep.sql.catalog.Catalog;
 
 /** What a {@link TransactionCoordinator} needs from the session for which it runs transactions. */
 public interface TransactionContext {
@@ -27,8 +27,8 @@ public interface TransactionContext {
     /** Waits until a cut covers the committed writes. Never fails. */
     LoopFuture<Void> awaitVisibility();
 
-    /** Returns a catalog after {@code staleVersion} in which no other transaction locks the table of {@code write}. */
-    LoopFuture<Catalog> awaitWritableCatalog(long staleVersion, ShardCall.Replanner write);
+    /** Plans {@code write} under a catalog after {@code staleVersion} in which no other transaction locks its table. */
+    LoopFuture<ShardPlan> replanWhenWritable(long staleVersion, ShardCall.Replanner write);
 
     /** Reports the current lock wait of {@code rows} to deadlock detection, until the result is cancelled. */
     Cancellable reportLockWait(RowParticipant rows);

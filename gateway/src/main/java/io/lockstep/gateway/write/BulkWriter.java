@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.BatchTransaction;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.PartialCommits;
 import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.shard.ParameterBatch;
@@ -40,7 +41,7 @@ final class BulkWriter {
 
     private final Session session;
     private final PreparedWrite write;
-    private final Object[] parameters;
+    private final byte[] parameters;
     private final @Nullable ParameterBatch[] openBatches;
     private final List<Batch> queue = new ArrayList<>();
     private final BitSet busyShards = new BitSet();
@@ -48,14 +49,13 @@ final class BulkWriter {
     private final long maxRunBytes;
     private final long maxPendingBytes;
     private ShardPlan plan;
-    private long catalogVersion;
     private long committedRowCount;
     private long pendingBytes;
     private @Nullable SqlError error;
     private LoopFuture<Void> nextReply = new LoopFuture<>();
 
     /** Consecutive rows of one shard key value stay in one batch until it has {@code maxRunBytes}. */
-    BulkWriter(Session session, PreparedWrite write, Object[] parameters, long maxRunBytes) {
+    BulkWriter(Session session, PreparedWrite write, byte[] parameters, long maxRunBytes) {
         this.maxRunBytes = maxRunBytes;
         this.session = session;
         this.write = write;
@@ -70,25 +70,24 @@ final class BulkWriter {
                         * (MAX_QUEUED_BATCHES + openBatches.length)
                         * session.lane().resources().tuning().bulkBatchBytes());
         this.plan = write.shardPlan();
-        this.catalogVersion = write.catalogVersion();
     }
 
     long committedRowCount() {
         return committedRowCount;
     }
 
-    LoopFuture<Void> addRow(byte[] shardKey, Object[] row) {
+    LoopFuture<Void> addRow(byte[] shardKey, byte[] row, int offset, int length) {
         int shardId = KeyCodec.partitionOf(shardKey, openBatches.length);
         ParameterBatch batch = openBatches[shardId];
         if (batch != null
                 && (batch.sizeBytes() < session.lane().resources().tuning().bulkBatchBytes()
                         || (batch.sizeBytes() < maxRunBytes && batch.endsWithKey(shardKey)))) {
-            return addToBatch(batch, shardKey, row);
+            return addToBatch(batch, shardKey, row, offset, length);
         }
         sealBatch(shardId);
         ParameterBatch nextBatch = new ParameterBatch();
         openBatches[shardId] = nextBatch;
-        return addToBatch(nextBatch, shardKey, row)
+        return addToBatch(nextBatch, shardKey, row, offset, length)
                 .thenCompose(_ -> awaitRepliesWhile(() -> queue.size() >= MAX_QUEUED_BATCHES));
     }
 
@@ -98,9 +97,9 @@ final class BulkWriter {
     }
 
     /** Waits for all pending rows if they are wide, or if the node is short of memory. */
-    private LoopFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, Object[] row) {
+    private LoopFuture<Void> addToBatch(ParameterBatch batch, byte[] shardKey, byte[] row, int offset, int length) {
         long previousBytes = batch.sizeBytes();
-        batch.add(shardKey, row);
+        batch.add(shardKey, row, offset, length);
         pendingBytes += batch.sizeBytes() - previousBytes;
         return pendingBytes > maxPendingBytes
                         || (pendingBytes > MIN_FLUSH_BYTES
@@ -159,7 +158,7 @@ final class BulkWriter {
     }
 
     private void sendBatch(Batch batch, int attempt) {
-        long sentVersion = catalogVersion;
+        long sentVersion = plan.catalogVersion();
         long sentNanos = session.lane().loop().nowNanos();
         BatchTransaction.commitBatch(session, plan, parameters, batch.rows, result -> {
             window.recordLatency(session.lane().loop().nowNanos() - sentNanos);
@@ -209,9 +208,12 @@ final class BulkWriter {
         return session.schema()
                 .tableLocks()
                 .awaitWritableCatalog(staleVersion, write)
-                .thenAccept(catalog -> {
-                    plan = write.replanRemainingRows(catalog);
-                    catalogVersion = catalog.version();
+                .thenCompose(catalog -> SessionWork.compute(session, () -> write.replanRemainingRows(catalog)))
+                .thenAccept(newPlan -> {
+                    // The computations of several batches can finish in any order.
+                    if (newPlan.catalogVersion() > plan.catalogVersion()) {
+                        plan = newPlan;
+                    }
                 });
     }
 

@@ -6,6 +6,7 @@ import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.SessionWork;
+import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.pgwire.CopyInHandler;
 import io.lockstep.pgwire.SessionMemory;
 import io.lockstep.pgwire.copy.CopyDecoder;
@@ -14,7 +15,6 @@ import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.CopyOptions;
-import java.util.Optional;
 
 /** One execution of {@code COPY FROM STDIN}. The connection is read only while the writer can take more rows. */
 public final class CopyIn implements CopyInHandler {
@@ -23,10 +23,13 @@ public final class CopyIn implements CopyInHandler {
     private final CopyDecoder decoder;
     private final RowStreamWriter writer;
     private final LoopShare loopShare;
+    private final Runnable rowDecoding;
+    private final long unitsPerRow;
     private final SessionMemory.Allocation inputMemory;
     private final LoopFuture<Void> input = new LoopFuture<>();
     private LoopFuture<Void> pendingStep = LoopFuture.DONE;
     private boolean isInputFinished;
+    private boolean hasDecodedRow;
 
     private CopyIn(Session session, CopyDecoder decoder, RowStreamWriter writer) {
         this.session = session;
@@ -34,6 +37,9 @@ public final class CopyIn implements CopyInHandler {
         this.writer = writer;
         this.inputMemory = session.connection().memory().createAllocation("COPY data");
         this.loopShare = new LoopShare(session);
+        this.rowDecoding = () -> hasDecodedRow = decoder.readRow(writer.startRow());
+        this.unitsPerRow =
+                WorkMeter.BUDGET_UNITS / session.lane().resources().tuning().copySliceRows();
     }
 
     public static LoopFuture<WriteOutcome> execute(Session session, Command.CopyFrom command, PreparedWrite insert) {
@@ -46,7 +52,7 @@ public final class CopyIn implements CopyInHandler {
                 tableName,
                 command.columns(),
                 session.settings().timeZone());
-        CopyIn copy = new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0]));
+        CopyIn copy = new CopyIn(session, decoder, new RowStreamWriter(session, insert, new Object[0], new byte[0]));
         session.cancellation().throwIfCancelled();
         session.recordProgress();
         LoopFuture<Void> input = session.cancellation()
@@ -89,11 +95,11 @@ public final class CopyIn implements CopyInHandler {
 
     /** Sets {@link #pendingStep} to decode and write the next row. Returns false if there is none yet. */
     private boolean startNextRow() {
-        LoopFuture<Optional<Object[]>> row = SessionWork.compute(session, () -> Optional.ofNullable(decoder.readRow()));
-        if (row.hasSucceeded() && row.resultNow().isEmpty()) {
+        LoopFuture<Void> decoding = SessionWork.run(session, rowDecoding);
+        if (decoding.hasSucceeded() && !hasDecodedRow) {
             return false;
         }
-        pendingStep = row.thenCompose(decoded -> decoded.map(writer::addRow).orElse(LoopFuture.DONE));
+        pendingStep = decoding.thenCompose(_ -> hasDecodedRow ? writer.finishRow() : LoopFuture.DONE);
         return true;
     }
 
@@ -102,8 +108,7 @@ public final class CopyIn implements CopyInHandler {
         session.cancellation().throwIfCancelled();
         while (startNextRow()) {
             if (pendingStep.hasSucceeded()) {
-                pendingStep = loopShare.finishStep(WorkMeter.BUDGET_UNITS
-                        / session.lane().resources().tuning().copySliceRows());
+                pendingStep = loopShare.finishStep(unitsPerRow);
             }
             if (!pendingStep.hasSucceeded()) {
                 session.connection().setCopyPaused(true);

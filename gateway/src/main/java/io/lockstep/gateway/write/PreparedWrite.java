@@ -3,31 +3,30 @@ package io.lockstep.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.lockstep.gateway.async.Futures;
+import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.query.PreparedQuery;
-import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.transaction.ShardCall;
+import io.lockstep.gateway.transaction.WriteOutcome;
+import io.lockstep.pgwire.PackedParameters;
 import io.lockstep.protocol.shard.ShardPlan;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.async.LoopFuture;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.packed.MeteredRows;
+import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ImmutableKey;
-import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
-import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.RowCodec;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,21 +36,21 @@ import org.jspecify.annotations.Nullable;
 
 /** An INSERT, UPDATE or DELETE, compiled as far as the gateway needs to route it. It belongs to one event loop. */
 public final class PreparedWrite implements ShardCall.Replanner {
-    private static final Object[] NO_ROW = {};
-
-    /** Stores the computed parameters into the last elements of {@code context.parameters()}. */
-    private interface ParameterComputation {
-        LoopFuture<Void> compute(StatementContext context);
-    }
+    /** A key that is copied from fewer parameter bytes is too cheap to need the work meter. */
+    private static final int MAX_UNMETERED_BYTES = 16 << 10;
 
     private final Command.Write command;
     private final Function<Catalog, Command.Write> rebinder;
     private final Table table;
-    private final long catalogVersion;
     private final ShardPlan shardPlan;
-    private final Evaluator shardKey;
+    private final UsedParameters usedParameters;
+    /** The plan as shards run it: without the parameters that only the source reads. */
+    private final WritePlan plan;
+
+    private final PackedExpression shardKey;
+    private final KeyContext keyContext = new KeyContext();
     private final boolean hasComputedShardKey;
-    private final @Nullable ParameterComputation computation;
+    private final @Nullable ComputedParameters computedParameters;
     private final @Nullable PreparedQuery source;
     private final boolean mayChangeImmutableKey;
     private final @Nullable PreparedQuery firstKeyChange;
@@ -59,14 +58,17 @@ public final class PreparedWrite implements ShardCall.Replanner {
     /** Takes the parameter count. Null unless the statement can move rows from one shard key value to others. */
     private final @Nullable IntFunction<ShardKeyUpdate> shardKeyUpdateFactory;
 
-    /** Prepares {@code command}. {@code rebinder} binds its statement against a newer catalog. */
-    public PreparedWrite(Catalog catalog, Command.Write command, Function<Catalog, Command.Write> rebinder) {
+    /** Prepares {@code command}, whose statement has {@code parameterCount} parameters. {@code rebinder} binds its statement against a newer catalog. */
+    public PreparedWrite(
+            Catalog catalog, Command.Write command, int parameterCount, Function<Catalog, Command.Write> rebinder) {
         this.command = command;
         this.rebinder = rebinder;
         table = catalog.getTable(command.plan().tableId());
-        catalogVersion = catalog.version();
-        shardPlan = ShardPlan.ofWrite(catalog, command.plan());
-        shardKey = ExpressionCompiler.compile(command.plan().shardKey());
+        usedParameters =
+                UsedParameters.findUsedParameters(command.plan(), command.source() == null ? 0 : parameterCount);
+        plan = usedParameters.renumberParameters(command.plan());
+        shardPlan = ShardPlan.ofWrite(catalog, plan);
+        shardKey = PackedExpression.compile(plan.shardKey());
         hasComputedShardKey = Expressions.anyMatch(
                 command.plan().shardKey(),
                 node -> !(node instanceof Expression.Parameter
@@ -74,9 +76,9 @@ public final class PreparedWrite implements ShardCall.Replanner {
                         || (node instanceof Expression.Cast cast
                                 && cast.operand().type().isInteger()
                                 && cast.type().isInteger())));
-        computation = command.computedParameters().isEmpty()
+        computedParameters = command.computedParameters().isEmpty()
                 ? null
-                : compileParameters(catalog, command.computedParameters());
+                : new ComputedParameters(catalog, command.computedParameters());
         source = command.source() == null ? null : new PreparedQuery(catalog, command.source());
         mayChangeImmutableKey = command.plan()
                 .mayChangeColumns(table, ImmutableKey.of(catalog, table).columns());
@@ -86,28 +88,41 @@ public final class PreparedWrite implements ShardCall.Replanner {
         hasDependentRows = changesParentKeys(catalog, table, command.plan());
         shardKeyUpdateFactory =
                 command.plan() instanceof WritePlan.Update update && ShardKeyUpdate.isApplicable(catalog, update)
-                        ? parameterCount -> new ShardKeyUpdate(catalog, update, parameterCount)
+                        ? totalCount -> new ShardKeyUpdate(catalog, update, totalCount)
                         : null;
     }
 
     /** Queues the statement in the session's transaction. */
-    public LoopFuture<WriteOutcome> execute(Session session, Object[] parameters) {
+    public LoopFuture<WriteOutcome> execute(Session session, PackedParameters parameters) {
         session.transaction().isolation().recordWrite();
         if (source != null) {
-            return source.open(session, parameters)
-                    .thenCompose(rows -> new RowStreamWriter(session, this, parameters).writeAll(rows));
+            return writeSourceRows(session, source, parameters.decode());
         }
-        Object[] allParameters = computation == null ? parameters : extendParameters(parameters, NO_ROW);
+        byte[] packed = parameters.toByteArray();
+        if (computedParameters == null) {
+            return enqueueWrite(session, packed);
+        }
+        return computedParameters
+                .computeValues(session, () -> MeteredRows.decodeRow(packed, 0, packed.length))
+                .thenCompose(computed -> enqueueWrite(session, Bytes.concat(packed, computed)));
+    }
+
+    private LoopFuture<WriteOutcome> writeSourceRows(Session session, PreparedQuery query, Object[] parameters) {
+        return SessionWork.compute(session, () -> usedParameters.encodeValues(parameters))
+                .thenCompose(packed -> query.open(session, parameters)
+                        .thenCompose(rows -> new RowStreamWriter(session, this, parameters, packed).writeAll(rows)));
+    }
+
+    private LoopFuture<WriteOutcome> enqueueWrite(Session session, byte[] parameters) {
         if (shardKeyUpdateFactory != null && session.settings().isPerKey()) {
-            ShardKeyUpdate update = shardKeyUpdateFactory.apply(allParameters.length);
-            return computeParameters(session, allParameters).thenCompose(_ -> update.execute(session, allParameters));
+            return shardKeyUpdateFactory
+                    .apply(RowCodec.countFields(parameters, 0, parameters.length))
+                    .execute(session, parameters);
         }
-        LoopFuture<Void> computed = computeParameters(session, allParameters);
-        LoopFuture<WriteOutcome> queued = hasComputedShardKey
-                ? computed.thenCompose(_ -> computeShardKey(session, allParameters))
-                        .thenApply(key -> enqueueCall(session, key, allParameters))
-                : computed.thenApply(_ -> enqueueCall(
-                        session, encodeShardKey(new StatementContext(session, allParameters)), allParameters));
+        LoopFuture<WriteOutcome> queued = hasComputedShardKey || parameters.length > MAX_UNMETERED_BYTES
+                ? computeShardKey(session, parameters).thenApply(key -> enqueueCall(session, key, parameters))
+                : LoopFuture.completedFuture(
+                        enqueueCall(session, keyContext.encodeShardKey(shardKey, parameters), parameters));
         // A refusal must precede the commit of the transaction's other keys.
         return mayChangeImmutableKey && session.settings().isPerKey()
                 ? queued.thenCompose(
@@ -117,7 +132,7 @@ public final class PreparedWrite implements ShardCall.Replanner {
 
     @Override
     public ShardPlan replan(Catalog catalog) {
-        return ShardPlan.ofWrite(catalog, rebindPlan(catalog));
+        return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebindPlan(catalog)));
     }
 
     /** Like {@link #replan}, for a statement that may have committed rows, so that its names must keep their meaning. */
@@ -126,12 +141,14 @@ public final class PreparedWrite implements ShardCall.Replanner {
         if (!describeTarget(rebound).equals(describeTarget(command.plan()))) {
             throw createSchemaChangeError();
         }
-        return ShardPlan.ofWrite(catalog, rebound);
+        return ShardPlan.ofWrite(catalog, usedParameters.renumberParameters(rebound));
     }
 
     private WritePlan rebindPlan(Catalog catalog) {
         Command.Write rebound = rebinder.apply(catalog);
-        if (!describeInterface(rebound).equals(describeInterface(command))) {
+        if (!describeInterface(rebound).equals(describeInterface(command))
+                || !UsedParameters.findUsedParameters(rebound.plan(), usedParameters.parameterCount())
+                        .equals(usedParameters)) {
             throw createSchemaChangeError();
         }
         return rebound.plan();
@@ -150,57 +167,44 @@ public final class PreparedWrite implements ShardCall.Replanner {
         return shardPlan;
     }
 
-    long catalogVersion() {
-        return catalogVersion;
-    }
-
     boolean returnsRows() {
         return !command.plan().returning().isEmpty();
     }
 
     @Nullable
     UpsertKeys createUpsertKeys() {
-        return UpsertKeys.create(table, command.plan());
+        return UpsertKeys.create(table, plan);
     }
 
-    /** Returns the statement's parameters, then {@code sourceRow}, then a slot for each computed parameter. */
-    Object[] extendParameters(Object[] parameters, Object[] sourceRow) {
-        Object[] allParameters = Arrays.copyOf(
-                parameters,
-                parameters.length
-                        + sourceRow.length
-                        + command.computedParameters().size());
-        System.arraycopy(sourceRow, 0, allParameters, parameters.length, sourceRow.length);
-        return allParameters;
+    @Nullable
+    ComputedParameters computedParameters() {
+        return computedParameters;
     }
 
-    LoopFuture<Void> computeParameters(Session session, Object[] allParameters) {
-        return computation == null
-                ? LoopFuture.DONE
-                : Futures.call(() -> computation.compute(new StatementContext(session, allParameters)));
+    PackedExpression shardKey() {
+        return shardKey;
     }
 
-    LoopFuture<ByteKey> computeShardKey(Session session, Object[] allParameters) {
-        return new StatementContext(session, allParameters).evaluateShardKey(shardKey);
+    LoopFuture<ByteKey> computeShardKey(Session session, byte[] parameters) {
+        KeyContext context = new KeyContext(session);
+        return SessionWork.compute(session, () -> {
+            WorkMeter.chargeWork(parameters.length);
+            return context.encodeShardKey(shardKey, parameters);
+        });
     }
 
-    ByteKey encodeShardKey(StatementContext context) {
-        return context.encodeShardKey(shardKey);
-    }
-
-    private WriteOutcome enqueueCall(Session session, ByteKey key, Object[] allParameters) {
-        ShardCall call = createCall(allParameters);
+    private WriteOutcome enqueueCall(Session session, ByteKey key, byte[] parameters) {
+        ShardCall call = createCall(parameters);
         session.transaction().enqueue(key, call);
-        return new WriteOutcome(List.of(call), 0);
+        return call;
     }
 
-    ShardCall createCall(Object[] allParameters) {
-        return ShardCall.ofWrite(new ShardStatement(shardPlan, allParameters), this);
+    ShardCall createCall(byte[] parameters) {
+        return ShardCall.ofWrite(shardPlan, parameters, null, false, this);
     }
 
-    ShardCall createRowsCall(Object[] parameters, byte[] packedRows, boolean isPartial) {
-        return ShardCall.ofWrite(
-                new ShardStatement(shardPlan, RowCodec.encode(parameters), packedRows, isPartial), this);
+    ShardCall createRowsCall(byte[] parameters, byte[] packedRows, boolean isPartial) {
+        return ShardCall.ofWrite(shardPlan, parameters, packedRows, isPartial, this);
     }
 
     /** Returns whether a shard may refuse the statement because it changes an {@link ImmutableKey}. */
@@ -260,25 +264,5 @@ public final class PreparedWrite implements ShardCall.Replanner {
                 .map(clause -> clause.mapExpressions(expression ->
                         Expressions.remapColumns(expression, column -> column < width ? column : width - column - 1)));
         return List.of(insert.tableId(), inputs, onConflict);
-    }
-
-    /** All subqueries are part of one query, so that they read at one snapshot. */
-    private static ParameterComputation compileParameters(Catalog catalog, List<Expression> expressions) {
-        if (expressions.stream().anyMatch(Expressions::containsSubquery)) {
-            PreparedQuery query = new PreparedQuery(catalog, new Plan.Project(Plans.SINGLE_ROW, expressions));
-            return context -> query.collectRows(context.session(), context.parameters())
-                    .thenAccept(rows -> storeParameters(context, rows.getFirst()));
-        }
-        Evaluator[] evaluators = ExpressionCompiler.compileAll(expressions);
-        return context -> context.runRestartable(() -> context.evaluate(() -> {
-                    Object[] values = Evaluator.evaluateAll(evaluators, NO_ROW, context);
-                    ValueCosts.chargeRow(values);
-                    return values;
-                })
-                .thenAccept(values -> storeParameters(context, values)));
-    }
-
-    private static void storeParameters(StatementContext context, Object[] values) {
-        System.arraycopy(values, 0, context.parameters(), context.parameters().length - values.length, values.length);
     }
 }

@@ -1,22 +1,24 @@
 package io.lockstep.gateway.write;
 
+import com.google.common.collect.ContiguousSet;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.query.RowSources;
-import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.gateway.session.LoopShare;
 import io.lockstep.gateway.session.Session;
+import io.lockstep.gateway.session.SessionWork;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.transaction.ShardCall;
+import io.lockstep.gateway.transaction.WriteOutcome;
 import io.lockstep.pgwire.SessionMemory;
-import io.lockstep.protocol.shard.ShardStatement;
 import io.lockstep.runtime.TuningConfig;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
+import io.lockstep.sql.packed.MeteredRows;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,7 +27,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,22 +40,28 @@ final class RowStreamWriter {
 
     private static final long BUFFER_BYTES = 4 << 20;
 
+    /** Keeps most rows from touching the memory pool, which all loops share. */
+    private static final long MEMORY_STEP_BYTES = 8 << 10;
+
     /** With {@link #MAX_TRANSACTION_BYTES_PER_KEY}, the size of a bulk write that safely fits into one transaction. */
     private static final int MAX_TRANSACTION_KEY_COUNT = 8192;
 
     private static final long MAX_TRANSACTION_BYTES_PER_KEY = TuningConfig.DEFAULT.bulkBatchBytes();
 
-    private record KeyedRow(ByteKey shardKey, Object[] values) {}
+    /** A narrow value counts as this much of a buffer. */
+    private static final int MIN_BYTES_PER_VALUE = 16;
 
-    private record RowKeys(ByteKey shardKey, OptionalLong conflictKeyHash) {}
+    private record BufferedRow(ByteKey shardKey, byte[] fields, long sizeBytes) {}
 
     private final Session session;
     private final SessionMemory.Allocation memory;
     private final PreparedWrite write;
-    private final Object[] parameters;
+    private final Object[] statementParameters;
+    private final byte[] parameters;
+    private final SourceRow row;
     private final boolean allowsBulk;
     private final int maxBufferedRows;
-    private final List<KeyedRow> buffer = new ArrayList<>();
+    private final List<BufferedRow> buffer = new ArrayList<>();
     private final List<ShardCall> calls = new ArrayList<>();
     /** The shard key values whose last call left the statement open. */
     private @Nullable Set<ByteKey> openKeys;
@@ -68,12 +75,15 @@ final class RowStreamWriter {
     private long bufferedBytes;
     private @Nullable BulkWriter bulkWriter;
 
-    RowStreamWriter(Session session, PreparedWrite write, Object[] parameters) {
+    /** {@code parameters} has those of the {@code statementParameters} that the write plan reads. */
+    RowStreamWriter(Session session, PreparedWrite write, Object[] statementParameters, byte[] parameters) {
         this.session = session;
         this.memory = session.connection().memory().createAllocation("the rows of a write");
         this.write = write;
+        this.statementParameters = statementParameters;
         this.parameters = parameters;
         this.upsertKeys = session.settings().isPerKey() ? write.createUpsertKeys() : null;
+        this.row = new SourceRow(session, write, statementParameters, parameters, upsertKeys);
         this.keepsKeysWhole = write.hasDependentRows() || (upsertKeys != null && !upsertKeys.isDuplicateAlwaysError());
         this.allowsBulk = session.settings().isPerKey() && !write.returnsRows();
         TuningConfig tuning = session.lane().resources().tuning();
@@ -84,22 +94,20 @@ final class RowStreamWriter {
 
     LoopFuture<WriteOutcome> writeAll(RowSource source) {
         LoopShare loopShare = new LoopShare(session);
-        return RowSources.forEachPage(
-                        session,
-                        source,
-                        rows -> Futures.forEach(
-                                rows, row -> addRow(row).thenCompose(_ -> loopShare.finishStep(UNITS_PER_ROW))))
+        return RowSources.forEachPage(session, source, rows -> addPage(new RowPage(rows, false), loopShare))
                 .thenCompose(_ -> finish())
                 .exceptionallyCompose(this::abort);
     }
 
-    /** Adds a row. Wait for the result before adding the next. */
-    LoopFuture<Void> addRow(Object[] sourceRow) {
-        Object[] allParameters = write.extendParameters(parameters, sourceRow);
-        LoopFuture<Void> computation = write.computeParameters(session, allParameters);
-        return computation.hasSucceeded()
-                ? routeRow(allParameters)
-                : computation.thenCompose(_ -> routeRow(allParameters));
+    /** Returns the destination of the next row's fields. It may be called off the loop, and again to start over. */
+    ByteWriter startRow() {
+        return row.startFields();
+    }
+
+    /** Adds the row that was written since {@link #startRow}. Wait for the result before starting the next. */
+    LoopFuture<Void> finishRow() {
+        LoopFuture<Void> completion = row.computeParametersAndKeys();
+        return completion.hasSucceeded() ? routeRow() : completion.thenCompose(_ -> routeRow());
     }
 
     LoopFuture<WriteOutcome> finish() {
@@ -115,7 +123,7 @@ final class RowStreamWriter {
         }
         return bulk.finish().thenCompose(_ -> session.token().awaitVisibility()).thenApply(_ -> {
             session.coordinator().recordEarlyRowCommit();
-            return new WriteOutcome(List.of(), bulk.committedRowCount());
+            return new CombinedOutcome(List.of(), bulk.committedRowCount());
         });
     }
 
@@ -125,32 +133,37 @@ final class RowStreamWriter {
         return bulkWriter == null ? LoopFuture.failedFuture(failure) : bulkWriter.abort(Futures.toSqlError(failure));
     }
 
-    private LoopFuture<Void> routeRow(Object[] allParameters) {
-        StatementContext context = new StatementContext(session, allParameters);
-        return context.evaluate(() -> new RowKeys(
-                        write.encodeShardKey(context),
-                        upsertKeys == null ? OptionalLong.empty() : upsertKeys.computeKeyHash(context)))
-                .thenCompose(keys -> routeRow(allParameters, keys.shardKey(), keys.conflictKeyHash()));
+    private LoopFuture<Void> addPage(RowPage page, LoopShare loopShare) {
+        return Futures.forEach(
+                ContiguousSet.closedOpen(0, page.rows().size()),
+                index -> SessionWork.run(session, () -> MeteredRows.writeRow(startRow(), page.decodeRow(index)))
+                        .thenCompose(_ -> finishRow())
+                        .thenCompose(_ -> loopShare.finishStep(UNITS_PER_ROW)));
     }
 
-    private LoopFuture<Void> routeRow(Object[] allParameters, ByteKey shardKey, OptionalLong conflictKeyHash) {
-        memory.resize(bufferedBytes
+    private LoopFuture<Void> routeRow() {
+        long heldBytes = bufferedBytes
                 + (bulkWriter == null ? 0 : bulkWriter.pendingBytes())
-                + (upsertKeys == null ? 0 : upsertKeys.estimateBytes()));
-        if (upsertKeys != null && upsertKeys.addKey(conflictKeyHash)) {
+                + (upsertKeys == null ? 0 : upsertKeys.estimateBytes());
+        memory.resize(heldBytes - heldBytes % MEMORY_STEP_BYTES);
+        if (upsertKeys != null && upsertKeys.addKey(row.getConflictKeyHash())) {
             if (bulkWriter != null || upsertKeys.isDuplicateAlwaysError()) {
                 throw new SqlException(WritePlan.OnConflict.DUPLICATE_ROW);
             }
             hasUncheckedDuplicates = true;
         }
-        Object[] values = parameters.length == 0
-                ? allParameters
-                : Arrays.copyOfRange(allParameters, parameters.length, allParameters.length);
         if (bulkWriter != null) {
-            return bulkWriter.addRow(shardKey.bytes(), values);
+            LoopFuture<Void> capacity = bulkWriter.addRow(row.getShardKey(), row.array(), row.offset(), row.length());
+            row.releaseFields();
+            return capacity;
         }
-        buffer.add(new KeyedRow(shardKey, values));
-        bufferedBytes += ShardStatement.estimateBytes(values);
+        long sizeBytes = Math.max(row.length(), (long) MIN_BYTES_PER_VALUE * row.countFields());
+        buffer.add(new BufferedRow(
+                new ByteKey(row.getShardKey()),
+                Arrays.copyOfRange(row.array(), row.offset(), row.offset() + row.length()),
+                sizeBytes));
+        bufferedBytes += sizeBytes;
+        row.releaseFields();
         boolean defersBulkWrite = canStartBulkWrite() && (keepsKeysWhole || !write.canCheckKeyChanges());
         if (bufferedBytes < BUFFER_BYTES && (buffer.size() < maxBufferedRows || defersBulkWrite)) {
             return LoopFuture.DONE;
@@ -171,7 +184,7 @@ final class RowStreamWriter {
         int maxKeyCount = MAX_TRANSACTION_KEY_COUNT
                 - session.coordinator().rows().getLockedKeys().size();
         return buffer.stream()
-                .allMatch(row -> bytesByKey.merge(row.shardKey, ShardStatement.estimateBytes(row.values), Long::sum)
+                .allMatch(buffered -> bytesByKey.merge(buffered.shardKey, buffered.sizeBytes, Long::sum)
                                 <= MAX_TRANSACTION_BYTES_PER_KEY
                         && bytesByKey.size() <= maxKeyCount);
     }
@@ -190,13 +203,13 @@ final class RowStreamWriter {
 
     private LoopFuture<Void> startBulkWrite() {
         session.transaction().isolation().checkSecondKey();
-        return write.checkKeyChanges(session, parameters).thenCompose(_ -> moveBufferToBulkWriter());
+        return write.checkKeyChanges(session, statementParameters).thenCompose(_ -> moveBufferToBulkWriter());
     }
 
     private LoopFuture<Void> moveBufferToBulkWriter() {
         session.recordProgress();
         if (keepsKeysWhole) {
-            buffer.sort(Comparator.comparing(row -> row.shardKey.bytes(), Arrays::compareUnsigned));
+            buffer.sort(Comparator.comparing(BufferedRow::shardKey));
         }
         BulkWriter bulk = new BulkWriter(session, write, parameters, keepsKeysWhole ? BUFFER_BYTES : 0);
         bulkWriter = bulk;
@@ -204,7 +217,9 @@ final class RowStreamWriter {
         return session.coordinator()
                 .commitWritesEarly()
                 .thenCompose(_ -> session.token().awaitCoverage(false))
-                .thenCompose(_ -> Futures.forEach(buffer, row -> bulk.addRow(row.shardKey.bytes(), row.values)))
+                .thenCompose(_ -> Futures.forEach(
+                        buffer,
+                        buffered -> bulk.addRow(buffered.shardKey.bytes(), buffered.fields, 0, buffered.fields.length)))
                 .thenRun(buffer::clear);
     }
 
@@ -213,7 +228,7 @@ final class RowStreamWriter {
         if (openKeys != null) {
             List.copyOf(openKeys).forEach(key -> enqueueCall(key, new byte[0], false));
         }
-        WriteOutcome outcome = new WriteOutcome(calls, 0);
+        WriteOutcome outcome = new CombinedOutcome(calls, 0);
         // The keys commit separately, so a refusal by one shard must precede all commits.
         return session.settings().isPerKey() && (write.mayChangeImmutableKey() || keepsKeysWhole)
                 ? session.coordinator().rows().flush().thenApply(_ -> outcome)
@@ -225,11 +240,11 @@ final class RowStreamWriter {
         session.recordProgress();
         ByteWriter packedRows = new ByteWriter();
         for (int i = 0; i < buffer.size(); i++) {
-            KeyedRow row = buffer.get(i);
-            PackedRows.append(packedRows, row.values);
+            BufferedRow buffered = buffer.get(i);
+            packedRows.writeLengthPrefixed(buffered.fields);
             boolean endsBuffer = i + 1 == buffer.size();
-            if (endsBuffer || !buffer.get(i + 1).shardKey.equals(row.shardKey)) {
-                enqueueCall(row.shardKey, packedRows.toByteArray(), !endsBuffer || !hasLastRow);
+            if (endsBuffer || !buffer.get(i + 1).shardKey.equals(buffered.shardKey)) {
+                enqueueCall(buffered.shardKey, packedRows.toByteArray(), !endsBuffer || !hasLastRow);
                 packedRows.reset();
             }
         }

@@ -1,9 +1,12 @@
 package io.lockstep.gateway.write;
 
+import com.google.common.primitives.Bytes;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.transaction.ShardCall;
+import io.lockstep.gateway.transaction.WriteOutcome;
+import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
@@ -12,7 +15,9 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
+import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -50,12 +55,12 @@ final class ShardKeyUpdate {
                         .noneMatch(key -> key.parentTableId() == update.tableId());
     }
 
-    LoopFuture<WriteOutcome> execute(Session session, Object[] parameters) {
+    LoopFuture<WriteOutcome> execute(Session session, byte[] parameters) {
         return delete.computeShardKey(session, parameters)
                 .thenCompose(sourceKey -> moveRows(session, parameters, sourceKey));
     }
 
-    private LoopFuture<WriteOutcome> moveRows(Session session, Object[] parameters, ByteKey sourceKey) {
+    private LoopFuture<WriteOutcome> moveRows(Session session, byte[] parameters, ByteKey sourceKey) {
         Transaction transaction = session.transaction();
         ShardCall deleteCall = delete.createCall(parameters);
         List<ShardCall> insertCalls = new ArrayList<>();
@@ -64,8 +69,8 @@ final class ShardKeyUpdate {
         return session.coordinator()
                 .rows()
                 .flush()
-                .thenCompose(_ -> Futures.forEach(deleteCall.getResult().decodeRows(), row -> {
-                    Object[] insertParameters = insert.extendParameters(parameters, row);
+                .thenCompose(_ -> Futures.forEach(splitRows(deleteCall.getResult()), row -> {
+                    byte[] insertParameters = Bytes.concat(parameters, row);
                     return insert.computeShardKey(session, insertParameters).thenCompose(destinationKey -> {
                         insertCalls.add(insert.createCall(insertParameters));
                         transaction.enqueue(destinationKey, insertCalls.getLast());
@@ -77,12 +82,17 @@ final class ShardKeyUpdate {
                 }))
                 // A constraint violation must fail the statement before any key commits.
                 .thenCompose(_ -> session.coordinator().rows().flush())
-                .thenApply(_ -> new WriteOutcome(insertCalls, 0));
+                .thenApply(_ -> new CombinedOutcome(insertCalls, 0));
+    }
+
+    private static List<byte[]> splitRows(StatementResult result) {
+        return PackedRows.decodeLazily(
+                result.packedRows(), (bytes, offset, length) -> Arrays.copyOfRange(bytes, offset, offset + length));
     }
 
     private static PreparedWrite prepareWrite(Catalog catalog, WritePlan plan) {
         // Both plans must use one schema version, or the INSERT would omit a new column.
-        return new PreparedWrite(catalog, new Command.Write(plan, null, List.of(), null), _ -> {
+        return new PreparedWrite(catalog, new Command.Write(plan, null, List.of(), null), 0, _ -> {
             throw PreparedWrite.createSchemaChangeError();
         });
     }

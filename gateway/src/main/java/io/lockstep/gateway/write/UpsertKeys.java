@@ -1,20 +1,16 @@
 package io.lockstep.gateway.write;
 
-import io.lockstep.gateway.query.StatementContext;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.WritePlan;
-import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.storage.KeyCodec;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +23,13 @@ final class UpsertKeys {
     /** The set then takes 32 MiB, and two distinct keys have equal hashes in one such statement of 4 million. */
     private static final int MAX_ROW_COUNT = 3_000_000;
 
-    private static final Object[] NO_ROW = {};
-
-    private final Evaluator[] keyColumns;
+    private final PackedExpression[] keyColumns;
     private final LongOpenHashSet keyHashes = new LongOpenHashSet();
 
     private final boolean isDuplicateAlwaysError;
 
     private UpsertKeys(List<Expression> keyColumns, boolean isDuplicateAlwaysError) {
-        this.keyColumns = ExpressionCompiler.compileAll(keyColumns);
+        this.keyColumns = PackedExpression.compileAll(keyColumns);
         this.isDuplicateAlwaysError = isDuplicateAlwaysError;
     }
 
@@ -62,7 +56,7 @@ final class UpsertKeys {
         return isDuplicateAlwaysError;
     }
 
-    /** Records the key of the row in {@code context}'s parameters, and returns whether an earlier row had it. */
+    /** Records the result of {@link #computeKeyHash}, and returns whether an earlier row had it. */
     boolean addKey(OptionalLong keyHash) {
         boolean isDuplicate = keyHash.isPresent() && !keyHashes.add(keyHash.getAsLong());
         if (keyHashes.size() > MAX_ROW_COUNT) {
@@ -74,12 +68,13 @@ final class UpsertKeys {
     }
 
     /** Returns the hash of a row's conflict key, unless that has a null. It may run off the loop. */
-    OptionalLong computeKeyHash(StatementContext context) {
-        Object[] key = Evaluator.evaluateAll(keyColumns, NO_ROW, context);
-        ValueCosts.chargeRow(key);
-        return Arrays.asList(key).contains(null)
-                ? OptionalLong.empty()
-                : OptionalLong.of(KeyCodec.hash(KeyCodec.encode(key)));
+    OptionalLong computeKeyHash(KeyContext context) {
+        for (PackedExpression column : keyColumns) {
+            if (column.evaluate(context.parameters(), context) == null) {
+                return OptionalLong.empty();
+            }
+        }
+        return OptionalLong.of(KeyCodec.hash(context.encodeKey(keyColumns)));
     }
 
     long estimateBytes() {

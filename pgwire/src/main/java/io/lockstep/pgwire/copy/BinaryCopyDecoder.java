@@ -2,14 +2,15 @@ package io.lockstep.pgwire.copy;
 
 import com.google.common.primitives.Shorts;
 import io.lockstep.pgwire.MessageReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.RowCodec;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the binary COPY format: a header, tuples of length-prefixed fields, and a field count of -1. */
 final class BinaryCopyDecoder extends CopyDecoder {
@@ -26,14 +27,13 @@ final class BinaryCopyDecoder extends CopyDecoder {
     }
 
     @Override
-    Object @Nullable [] decodeNextRow() {
+    boolean decodeNextRow(ByteWriter row) {
         hasHeader = hasHeader || readHeader();
         if (hasHeader && hasCompleteTuple()) {
             int tupleStart = position;
             try {
-                Object[] row = readTuple();
-                ValueCosts.chargeRow(row);
-                return row;
+                readTuple(row);
+                return true;
             } catch (WorkInterruption interruption) {
                 position = tupleStart;
                 lineNumber--;
@@ -46,7 +46,7 @@ final class BinaryCopyDecoder extends CopyDecoder {
         if (isInputFinished && (!hasHeader || position < buffer.size())) {
             throw createFormatError("unexpected EOF in COPY data");
         }
-        return null;
+        return false;
     }
 
     private boolean readHeader() {
@@ -96,18 +96,19 @@ final class BinaryCopyDecoder extends CopyDecoder {
         return offset <= buffer.size();
     }
 
-    private Object[] readTuple() {
+    private void readTuple(ByteWriter row) {
         lineNumber++;
         position += Short.BYTES;
-        Object[] row = new Object[columns.size()];
-        for (int i = 0; i < row.length; i++) {
+        for (int i = 0; i < columns.size(); i++) {
             int length = MessageReader.getInt(buffer.array(), position);
             position += Integer.BYTES;
-            if (length >= 0) {
-                row[i] = decodeField(i, buffer.array(), position, length);
+            if (length < 0) {
+                RowCodec.writeValue(row, null);
+            } else {
+                ValueCosts.chargeEncodedRow(length);
+                decodeField(i, buffer.array(), position, length, row);
                 position += length;
             }
         }
-        return row;
     }
 }

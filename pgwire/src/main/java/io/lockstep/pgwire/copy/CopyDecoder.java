@@ -9,7 +9,6 @@ import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.ResultColumn;
 import java.time.ZoneId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Turns the fragments of a COPY data stream into rows. Time and memory are linear in the size of a row. */
 public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDecoder {
@@ -59,10 +58,10 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
         isInputFinished = true;
     }
 
-    /** Returns the next row, or null if the input so far has no more. It may be repeated after a {@link io.lockstep.runtime.work.WorkInterruption}. */
-    public final Object @Nullable [] readRow() {
-        Object[] row = decodeNextRow();
-        if (row == null && buffer.size() - position > MAX_ROW_BYTES) {
+    /** Appends the packed fields of the next row to {@code row}, or returns false if the input so far has no more. It may be repeated after a {@link io.lockstep.runtime.work.WorkInterruption}. */
+    public final boolean readRow(ByteWriter row) {
+        boolean hasRow = decodeNextRow(row);
+        if (!hasRow && buffer.size() - position > MAX_ROW_BYTES) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "COPY line " + (lineNumber + 1) + " exceeds the limit of " + MAX_ROW_BYTES + " bytes");
@@ -71,7 +70,7 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
             position = 0;
             buffer.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
         }
-        return row;
+        return hasRow;
     }
 
     public final int getBufferedBytes() {
@@ -82,12 +81,12 @@ public abstract sealed class CopyDecoder permits BinaryCopyDecoder, LineCopyDeco
         return "COPY " + tableName + ", line " + number;
     }
 
-    abstract Object @Nullable [] decodeNextRow();
+    abstract boolean decodeNextRow(ByteWriter row);
 
-    final Object decodeField(int columnIndex, byte[] bytes, int offset, int length) {
+    final void decodeField(int columnIndex, byte[] bytes, int offset, int length, ByteWriter row) {
         ResultColumn column = columns.get(columnIndex);
         try {
-            return ValueDecoder.decode(bytes, offset, length, column.type(), isBinary, timeZone);
+            ValueDecoder.writeField(bytes, offset, length, column.type(), isBinary, timeZone, row);
         } catch (SqlException e) {
             throw new SqlException(e.error().withContext(describeLine(lineNumber) + ", column " + column.name()));
         }

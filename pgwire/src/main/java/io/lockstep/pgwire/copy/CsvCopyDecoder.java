@@ -32,6 +32,11 @@ final class CsvCopyDecoder extends LineCopyDecoder {
     }
 
     @Override
+    byte getEscapingByte() {
+        return (byte) options.quote();
+    }
+
+    @Override
     int readField(byte[] bytes, int start, int end) {
         boolean isQuoted = false;
         int offset = start;

@@ -6,10 +6,10 @@ import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.RowCodec;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What the text and CSV formats share: lines that end in LF, CRLF or CR, a header, and the end-of-data marker. */
 abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecoder, CsvCopyDecoder {
@@ -38,14 +38,18 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
     /** Returns the offset of the first line terminator that is not escaped, or {@code end}. Sees each byte once. */
     abstract int findLineEnd(byte[] bytes, int start, int end);
 
+    /** Returns the byte without which a field needs no unescaping. */
+    abstract byte getEscapingByte();
+
     /** Unescapes one field into {@link #field} and returns the offset of its delimiter, or {@code end}. */
     abstract int readField(byte[] bytes, int start, int end);
 
     @Override
-    final Object @Nullable [] decodeNextRow() {
+    final boolean decodeNextRow(ByteWriter row) {
         byte[] bytes = buffer.array();
         if (lineEnd >= 0) {
-            return decodeLine(bytes, lineStart, lineEnd);
+            decodeLine(bytes, lineStart, lineEnd, row);
+            return true;
         }
         while (position < buffer.size()) {
             if (hasEndMarker || (isAfterCarriageReturn && bytes[position] == '\n')) {
@@ -56,7 +60,7 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
             int end = findLineEnd(bytes, position + scannedBytes, buffer.size());
             if (end == buffer.size() && !isInputFinished) {
                 scannedBytes = end - position;
-                return null;
+                return false;
             }
             int start = lineNumber == 0 ? skipByteOrderMark(bytes, position, end) : position;
             isAfterCarriageReturn = end < buffer.size() && bytes[end] == '\r';
@@ -67,10 +71,11 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
             boolean isHeader = lineNumber == 1 && options.hasHeader();
             boolean isBlank = start == end && columns.size() > 1;
             if (!hasEndMarker && !isHeader && !isBlank) {
-                return decodeLine(bytes, start, end);
+                decodeLine(bytes, start, end, row);
+                return true;
             }
         }
-        return null;
+        return false;
     }
 
     private void skipTerminator(byte[] bytes) {
@@ -89,30 +94,47 @@ abstract sealed class LineCopyDecoder extends CopyDecoder permits TextCopyDecode
                 : start;
     }
 
-    private Object[] decodeLine(byte[] bytes, int start, int end) {
+    private void decodeLine(byte[] bytes, int start, int end, ByteWriter row) {
         lineStart = start;
         lineEnd = end;
         ValueCosts.chargeEncodedRow(end - start);
-        Object[] row = new Object[columns.size()];
+
         int fieldStart = start;
-        for (int i = 0; i < row.length; i++) {
+        for (int i = 0; i < columns.size(); i++) {
             if (fieldStart > end) {
                 throw createFormatError(
                         "missing data for column \"" + columns.get(i).name() + "\"");
             }
-            field.reset();
-            int fieldEnd = readField(bytes, fieldStart, end);
-            if (!Arrays.equals(bytes, fieldStart, fieldEnd, nullMarker, 0, nullMarker.length)) {
-                row[i] = decodeField(i, field.array(), 0, field.size());
-            }
-            fieldStart = fieldEnd + 1;
+            fieldStart = decodeColumn(i, bytes, fieldStart, end, row) + 1;
         }
         if (fieldStart <= end) {
             throw createFormatError("extra data after last expected column");
         }
-        ValueCosts.chargeRow(row);
+
         lineEnd = -1;
         field.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
-        return row;
+    }
+
+    /** Returns the offset of the field's delimiter, or {@code end}. */
+    private int decodeColumn(int columnIndex, byte[] bytes, int start, int end, ByteWriter row) {
+        int delimiter = options.delimiter();
+        byte escapingByte = getEscapingByte();
+        int fieldEnd = start;
+        while (fieldEnd < end && bytes[fieldEnd] != delimiter && bytes[fieldEnd] != escapingByte) {
+            fieldEnd++;
+        }
+        boolean isEscaped = fieldEnd < end && bytes[fieldEnd] != delimiter;
+        if (isEscaped) {
+            field.reset();
+            fieldEnd = readField(bytes, start, end);
+        }
+        if (Arrays.equals(bytes, start, fieldEnd, nullMarker, 0, nullMarker.length)) {
+            RowCodec.writeValue(row, null);
+        } else if (isEscaped) {
+            decodeField(columnIndex, field.array(), 0, field.size(), row);
+        } else {
+            decodeField(columnIndex, bytes, start, fieldEnd - start, row);
+        }
+        return fieldEnd;
     }
 }

@@ -30,6 +30,11 @@ final class TextCopyDecoder extends LineCopyDecoder {
     }
 
     @Override
+    byte getEscapingByte() {
+        return '\\';
+    }
+
+    @Override
     int readField(byte[] bytes, int start, int end) {
         int offset = start;
         while (offset < end && bytes[offset] != options.delimiter()) {

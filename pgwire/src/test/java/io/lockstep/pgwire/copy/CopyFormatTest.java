@@ -11,6 +11,7 @@ import io.lockstep.sql.plan.CopyOptions;
 import io.lockstep.sql.plan.CopyOptions.Format;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.storage.RowCodec;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,7 +104,7 @@ class CopyFormatTest {
         CopyDecoder decoder = CopyDecoder.create(CSV, "notes", COLUMNS, ZoneOffset.UTC);
         decoder.append(new byte[CopyDecoder.MAX_ROW_BYTES + 1], 0, CopyDecoder.MAX_ROW_BYTES + 1);
 
-        assertThatThrownBy(decoder::readRow).hasMessageContaining("exceeds the limit");
+        assertThatThrownBy(() -> readRow(decoder)).hasMessageContaining("exceeds the limit");
     }
 
     private List<List<Object>> generateRows() {
@@ -158,8 +159,15 @@ class CopyFormatTest {
             if (offset == data.length) {
                 decoder.finishInput();
             }
-            Stream.generate(decoder::readRow).takeWhile(Objects::nonNull).forEach(row -> rows.add(Arrays.asList(row)));
+            Stream.generate(() -> readRow(decoder))
+                    .takeWhile(Objects::nonNull)
+                    .forEach(row -> rows.add(Arrays.asList(row)));
         }
         return rows;
+    }
+
+    private static Object[] readRow(CopyDecoder decoder) {
+        ByteWriter row = new ByteWriter();
+        return decoder.readRow(row) ? RowCodec.decode(row.toByteArray()) : null;
     }
 }

@@ -1,28 +1,34 @@
 package io.lockstep.protocol.shard;
 
+import com.google.common.collect.ImmutableSortedSet;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.PackedRows;
+import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the parameter rows of one shard for one transaction. */
 public final class ParameterBatch {
 
     private final ByteWriter rows = new ByteWriter(1024);
-    private final Set<byte[]> shardKeys = new TreeSet<>(Arrays::compareUnsigned);
-    private byte[] lastShardKey = {};
+    /** One key for each run of rows, so a key may recur. */
+    private final List<byte[]> shardKeys = new ArrayList<>();
+
     private int rowCount;
 
-    public void add(byte[] shardKey, @Nullable Object[] row) {
+    public void add(byte[] shardKey, @Nullable Object[] values) {
+        byte[] row = RowCodec.encode(values);
+        add(shardKey, row, 0, row.length);
+    }
+
+    /** Adds the packed row in a range of {@code row}. */
+    public void add(byte[] shardKey, byte[] row, int offset, int length) {
         if (!endsWithKey(shardKey)) {
             shardKeys.add(shardKey);
-            lastShardKey = shardKey;
         }
-        PackedRows.append(rows, row);
+        rows.writeLengthPrefixed(row, offset, length);
         rowCount++;
     }
 
@@ -51,7 +57,7 @@ public final class ParameterBatch {
     }
 
     public boolean endsWithKey(byte[] shardKey) {
-        return Arrays.equals(shardKey, lastShardKey);
+        return !shardKeys.isEmpty() && Arrays.equals(shardKey, shardKeys.getLast());
     }
 
     public int sizeBytes() {
@@ -62,7 +68,9 @@ public final class ParameterBatch {
         return rows.toByteArray();
     }
 
+    /** Returns the distinct keys in ascending order. */
     public List<byte[]> listShardKeys() {
-        return List.copyOf(shardKeys);
+        return ImmutableSortedSet.<byte[]>copyOf(Arrays::compareUnsigned, shardKeys)
+                .asList();
     }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.protocol.cluster.ClusterView;
-import io.lockstep.protocol.shard.ResponseBatchReader.Response;
 import io.lockstep.protocol.shard.ShardMessage.LeaderQuery;
 import io.lockstep.protocol.shard.ShardMessage.LeaderStatus;
 import io.lockstep.protocol.shard.ShardMessage.UnknownPlan;
@@ -86,18 +85,15 @@ final class RequestDispatcher {
 
     private void onMessage(Address sender, Message message) {
         switch (message) {
-            case ShardMessage.ResponseBatch batch -> onResponses(new ResponseBatchReader(batch));
+            case ShardMessage.ResponseBatch batch -> new ResponseBatchReader(batch).forEachResponse(this::onResponse);
             case LeaderStatus status -> routes.get(status.shardId()).onLeaderStatus(sender, status);
             case UnknownPlan(int shardId, long sequence) -> routes.get(shardId).onUnknownPlan(sequence);
             default -> throw new IllegalArgumentException("unexpected message " + message.getClass());
         }
     }
 
-    private void onResponses(ResponseBatchReader responses) {
-        while (responses.hasNext()) {
-            Response response = responses.readResponse();
-            routes.get(response.result().shardId()).onResponse(response.term(), response.sequence(), response.result());
-        }
+    private void onResponse(long term, long sequence, ShardResult result) {
+        routes.get(result.shardId()).onResponse(term, sequence, result);
     }
 
     /** Returns how long to wait for a leader that is reachable but cannot commit, as when disks stall. */

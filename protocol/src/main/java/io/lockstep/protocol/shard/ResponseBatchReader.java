@@ -5,14 +5,18 @@ import java.util.List;
 
 /** Reads what {@link ResponseSender} wrote. */
 final class ResponseBatchReader extends BatchReader<ShardResult> {
-    record Response(long term, long sequence, ShardResult result) {}
+    interface Handler {
+        void onResponse(long term, long sequence, ShardResult result);
+    }
 
     ResponseBatchReader(ShardMessage.ResponseBatch batch) {
         super(batch.responses(), batch.attachments(), batch.failures());
     }
 
-    Response readResponse() {
-        return new Response(input.readVarLong(), input.readVarLong(), readResult());
+    void forEachResponse(Handler handler) {
+        while (hasNext()) {
+            handler.onResponse(input.readVarLong(), input.readVarLong(), readResult());
+        }
     }
 
     private ShardResult readResult() {

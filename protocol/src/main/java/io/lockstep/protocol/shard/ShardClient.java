@@ -40,7 +40,8 @@ public final class ShardClient {
     }
 
     /** Runs queries on the rows under {@code shardKey}, linearizably and without a lock. Cancelling stops costly expressions. */
-    public LoopFuture<ShardResult> read(byte[] shardKey, List<ShardStatement> statements, StatementOptions options) {
+    public LoopFuture<ShardResult> read(
+            byte[] shardKey, List<? extends ShardStatement> statements, StatementOptions options) {
         LoopFuture<ShardResult> result = new LoopFuture<>();
         PendingRequest.Execute request = new PendingRequest.Execute(result::complete);
         result.setOperation(request);

@@ -4,28 +4,53 @@ import io.lockstep.storage.RowCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One execution of a plan.
- *
- * @param parameters one {@link RowCodec} row
- * @param rows if present, {@link io.lockstep.storage.PackedRows}: the write runs once per row, as one statement, with
- *     {@code parameters} followed by that row as its parameters
- * @param isPartial whether the transaction's next execution continues the same SQL statement, whose referential actions
- *     and checks wait for its last part
- */
-public record ShardStatement(ShardPlan plan, byte[] parameters, byte @Nullable [] rows, boolean isPartial) {
+/** One execution of a plan. A subclass may add its own state, and may change this one's between requests. */
+public class ShardStatement {
     private static final int FIXED_VALUE_BYTES = 16;
+
+    protected ShardPlan plan;
+    protected byte @Nullable [] rows;
+    private final byte[] parameters;
+    private final boolean isPartial;
+
+    /**
+     * Creates an execution from packed values.
+     *
+     * @param parameters one {@link RowCodec} row
+     * @param rows if present, {@link io.lockstep.storage.PackedRows}: the write runs once per row, as one statement, with
+     *     {@code parameters} followed by that row as its parameters
+     * @param isPartial whether the transaction's next execution continues the same SQL statement, whose referential
+     *     actions and checks wait for its last part
+     */
+    public ShardStatement(ShardPlan plan, byte[] parameters, byte @Nullable [] rows, boolean isPartial) {
+        this.plan = plan;
+        this.parameters = parameters;
+        this.rows = rows;
+        this.isPartial = isPartial;
+    }
 
     public ShardStatement(ShardPlan plan, @Nullable Object[] parameters) {
         this(plan, RowCodec.encode(parameters), null, false);
     }
 
-    public ShardStatement withPlan(ShardPlan newPlan) {
-        return new ShardStatement(newPlan, parameters, rows, isPartial);
+    public final ShardPlan plan() {
+        return plan;
     }
 
-    public ShardStatement withoutRows() {
-        return new ShardStatement(plan, parameters, null, isPartial);
+    public final long countPackedBytes() {
+        return (long) parameters.length + (rows == null ? 0 : rows.length);
+    }
+
+    final byte[] parameters() {
+        return parameters;
+    }
+
+    final byte @Nullable [] rows() {
+        return rows;
+    }
+
+    final boolean isPartial() {
+        return isPartial;
     }
 
     /** Estimates the size of {@code values} in a message or a buffer, for admission and batching. */

@@ -61,12 +61,14 @@ public final class ShardTransaction {
     }
 
     /** Locks the tables of {@code statements} and runs them, so every query is FOR UPDATE. */
-    public void execute(List<ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
+    public void execute(
+            List<? extends ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
         submit(Mode.CONTINUE, statements, options, callback);
     }
 
     /** Runs the last {@code statements}, if any, and commits unless one fails. */
-    public void commit(List<ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
+    public void commit(
+            List<? extends ShardStatement> statements, StatementOptions options, Consumer<ShardResult> callback) {
         submit(Mode.COMMIT, statements, options, callback);
     }
 
@@ -124,7 +126,7 @@ public final class ShardTransaction {
 
     private void submit(
             Mode mode,
-            List<ShardStatement> statements,
+            List<? extends ShardStatement> statements,
             StatementOptions options,
             Consumer<ShardResult> resultCallback) {
         checkState(!finished, "transaction %s has finished", request.transactionId);

@@ -104,6 +104,10 @@ public final class ByteWriter {
         return bytes;
     }
 
+    public void trimToSize() {
+        array = toByteArray();
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOf(array, size);
     }

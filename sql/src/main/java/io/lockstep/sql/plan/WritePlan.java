@@ -39,6 +39,29 @@ public sealed interface WritePlan {
         return changes.anyMatch(change -> columns.contains(change.column()) && !change.copiesColumn(change.column()));
     }
 
+    default WritePlan mapExpressions(UnaryOperator<Expression> mapper) {
+        Expression shardKey = mapper.apply(shardKey());
+        List<Expression> returning = Plans.mapAll(returning(), mapper);
+        return switch (this) {
+            case Insert insert ->
+                new Insert(
+                        tableId(),
+                        shardKey,
+                        Plans.mapAll(insert.values(), mapper),
+                        insert.onConflict() == null ? null : insert.onConflict().mapExpressions(mapper),
+                        returning);
+            case Update update ->
+                new Update(
+                        tableId(),
+                        shardKey,
+                        mapper.apply(update.filter()),
+                        Plans.mapAll(update.assignments(), assignment -> assignment.mapValue(mapper)),
+                        returning);
+            case Delete delete -> new Delete(tableId(), shardKey, mapper.apply(delete.filter()), returning);
+            case Lock _ -> new Lock(tableId(), shardKey);
+        };
+    }
+
     /** Inserts one row. {@code values} has an expression for every table ordinal, defaults included. */
     record Insert(
             int tableId,
