@@ -1,5 +1,7 @@
 package io.lockstep.controller.leader;
 
+import java.util.HashSet;
+import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -66,7 +68,19 @@ public final class NodeTracker {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */
+    /** Returns the dataflows with a replica that has failed, or that is behind the cut which {@code minAppliedCuts} derives from its node's latest one. */
+public Set<Long> listAbnormalDataflows(LongUnaryOperator minAppliedCuts) {
+Set<Long> ids = new HashSet<>();
+observations.forEach((nodeId, observation) -> {
+ if (observation.complete != null && isLive(nodeId)) {
+  long minAppliedCut = Math.max(0, minAppliedCuts.applyAsLong(observation.complete.status.cutNumber()));
+  observation.listProgress().filter(replica -> replica.failure() != null || replica.appliedCut() < minAppliedCut).forEach(replica -> ids.add(replica.dataflowId()));
+ }
+});
+return ids;
+}
+
+/** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */
     public long getKnownCut(int nodeId, ReplicaProgress progress) {
         return requireNonNull(getObservation(nodeId).findStatusOf(new ReplicaKey(progress)))
                 .status

@@ -1,5 +1,6 @@
 package io.lockstep.controller.leader.dataflow;
 
+import java.util.TreeSet;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -29,6 +30,7 @@ public final class BacklogMonitor {
     private final Draft draft;
     private final CutChain cuts;
     private final DataflowHealth health;
+private final DataflowWorklist worklist;
 
     /** By dataflow id, the first heartbeat that showed its current applied cut. */
     private Map<Long, DataflowHealth.ViewPosition> lastAdvances = Map.of();
@@ -39,7 +41,7 @@ public final class BacklogMonitor {
     public BacklogMonitor(Draft draft, CutChain cuts, DataflowHealth health) {
         this.draft = draft;
         this.cuts = cuts;
-        this.health = health;
+        this.health = health; this.worklist = new DataflowWorklist(draft);
     }
 
     public ViewBacklog backlog() {
@@ -55,9 +57,7 @@ public final class BacklogMonitor {
         Map<Long, DataflowHealth.ViewPosition> advances = new HashMap<>();
         List<ViewBacklog.Entry> entries = new ArrayList<>();
         long minLagMillis = Long.MAX_VALUE;
-        for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
-            DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
-            if (position == null) {
+        for (Dataflow dataflow : worklist.selectDataflows(health.listLaggingDataflows(cuts, MIN_REPORTED_LAG_MILLIS / 2))) { DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow); if (position == null || dataflow.state() != Dataflow.State.ACTIVE) {
                 continue;
             }
             DataflowHealth.ViewPosition previous = lastAdvances.getOrDefault(dataflow.id(), position);
@@ -81,14 +81,12 @@ public final class BacklogMonitor {
 
     private Map<Long, SqlError> collectFailures() {
         Map<Long, SqlError> failures = new LinkedHashMap<>();
-        Set<Long> candidateIds = health.listDataflowsWithFailures();
-        for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
-            SqlError failure = candidateIds.contains(dataflow.id())
+        for (long dataflowId : new TreeSet<>(health.listDataflowsWithFailures())) { Dataflow dataflow = draft.metadata().dataflows().get(dataflowId);
+SqlError failure = dataflow != null && dataflow.state() == Dataflow.State.ACTIVE
                     ? DataflowHealth.findFailure(health.assessAll(dataflow))
                     : null;
             if (failure != null) {
-                failures.put(
-                        dataflow.id(),
+                failures.put(dataflowId,
                         failures.size() < MAX_DESCRIBED_FAILURE_COUNT
                                 ? failure
                                 : new SqlError(failure.sqlState(), "see lockstep.view_builds"));

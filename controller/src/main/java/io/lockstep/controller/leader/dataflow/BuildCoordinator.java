@@ -60,7 +60,7 @@ public final class BuildCoordinator {
         this.metadata = draft.metadata();
         this.placer = placer;
         this.health = health;
-        this.limits = new CatalogLimits(metadata);
+        this.limits = new CatalogLimits(draft);
         this.admission = new BuildAdmission(draft, health);
         this.readableTimer = new ConditionTimer(draft);
     }

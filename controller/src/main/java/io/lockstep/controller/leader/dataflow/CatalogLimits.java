@@ -1,5 +1,8 @@
 package io.lockstep.controller.leader.dataflow;
 
+import java.util.function.Supplier;
+import io.lockstep.controller.leader.Draft;
+import com.google.common.base.Suppliers;
 import io.lockstep.controller.leader.MetadataEditor;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
@@ -38,20 +41,21 @@ final class CatalogLimits {
     }
 
     private final MetadataEditor metadata;
-    /** Measured at the first schema change, so that it does not delay a new leader. */
-    private @Nullable Size total;
+    /** The size when this leadership started. Another thread measures it, usually long before the first schema change. */
+private final Supplier<Size> initialSize;
 
-    CatalogLimits(MetadataEditor metadata) {
-        this.metadata = metadata;
+private Size recordedGrowth = new Size(0, 0);
+
+CatalogLimits(Draft draft) { metadata = draft.metadata();
+Catalog initial = metadata.catalog();
+initialSize = Suppliers.memoize(() -> measureCatalog(initial));
+draft.loop().runBlocking(initialSize::get, _ -> {}, _ -> {});
     }
 
     /** Checks a successor of the current catalog. One that is already above a limit may always shrink. */
     void checkChange(Catalog next) {
         Size growth = measureGrowth(metadata.catalog(), next);
-        if (total == null) {
-            total = measureCatalog(metadata.catalog());
-        }
-        Size size = total.plus(growth);
+        Size size = initialSize.get().plus(recordedGrowth).plus(growth);
         long maxBytes = Math.min(MAX_CATALOG_BYTES, findLeastMemoryBytes(_ -> true) / NODE_BYTES_PER_CATALOG_BYTE);
         if (growth.bytes() > 0 && size.bytes() > maxBytes) {
             throw createError("the definitions of all relations would take %d bytes".formatted(size.bytes()), maxBytes);
@@ -66,9 +70,7 @@ final class CatalogLimits {
 
     /** Must precede the replacement of the current catalog by {@code next}. */
     void recordChange(Catalog next) {
-        if (total != null) {
-            total = total.plus(measureGrowth(metadata.catalog(), next));
-        }
+        recordedGrowth = recordedGrowth.plus(measureGrowth(metadata.catalog(), next));
     }
 
     private long findLeastMemoryBytes(Predicate<ClusterNode> filter) {

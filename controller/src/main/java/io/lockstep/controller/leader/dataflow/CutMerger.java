@@ -27,20 +27,22 @@ public final class CutMerger {
     private final Draft draft;
     private final CutChain committedCuts;
     private final DataflowHealth health;
+private final DataflowWorklist worklist;
     private final ConditionTimer runningTimer;
 
     public CutMerger(Draft draft, CutChain committedCuts, DataflowHealth health) {
         this.draft = draft;
         this.committedCuts = committedCuts;
-        this.health = health;
+        this.health = health; this.worklist = new DataflowWorklist(draft);
         this.runningTimer = new ConditionTimer(draft);
     }
 
     public void updateSpans() {
         for (Dataflow dataflow :
-                List.copyOf(draft.metadata().current().dataflows().values())) {
+                worklist.selectDataflows(health.listLaggingDataflows(committedCuts, CONTINUATION_LAG_MILLIS))) {
             MergedCuts updated = dataflow.definition().isChangeFeed() ? MergedCuts.NONE : planSpans(dataflow);
-            if (!updated.equals(dataflow.mergedCuts())) {
+            if (!updated.spans().isEmpty()) { worklist.markUnsettled(dataflow); }
+if (!updated.equals(dataflow.mergedCuts())) {
                 draft.metadata().putDataflow(dataflow.withMergedCuts(updated));
             }
         }

@@ -49,16 +49,14 @@ public final class DataflowPlacer {
         return id;
     }
 
-    /** Takes one step toward the target layout with every active dataflow. */
-    void moveDataflows() {
-        updateLayouts();
-        balanceReadLoad();
-        for (Dataflow dataflow : draft.metadata().listDataflows(Dataflow.State.ACTIVE)) {
-            draft.metadata()
-                    .putDataflow(
-                            dataflow.withPlacement(planStep(dataflow, Role.PROJECTOR), planStep(dataflow, Role.VIEW)));
-        }
-    }
+    void updateTargetLayouts() { updateLayouts(); balanceReadLoad(); }
+
+/** Takes one step toward the target layout with an active dataflow, and returns whether further ones are needed. */
+boolean moveDataflow(Dataflow dataflow) {
+Dataflow moved = dataflow.withPlacement(planStep(dataflow, Role.PROJECTOR), planStep(dataflow, Role.VIEW));
+draft.metadata().putDataflow(moved);
+return DataflowHealth.ROLES.stream().anyMatch(role -> !moved.getNodeIds(role).equals(getLayout(role)));
+}
 
     private void updateLayouts() {
         ClusterMetadata metadata = draft.metadata().current();

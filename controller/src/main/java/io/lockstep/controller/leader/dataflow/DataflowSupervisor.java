@@ -41,6 +41,7 @@ public final class DataflowSupervisor {
     private final MissingDataflows missingDataflows;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
+private final DataflowWorklist worklist;
     private final ConditionTimer failedTimer;
     private final ConditionTimer downTimer;
     private final ConditionTimer uninitializedTimer;
@@ -53,7 +54,7 @@ public final class DataflowSupervisor {
         this.rebuilds = new AutomaticRebuilds(draft, builds);
         this.missingDataflows = new MissingDataflows(draft, builds);
         this.placer = placer;
-        this.health = health;
+        this.health = health; this.worklist = new DataflowWorklist(draft);
         this.failedTimer = new ConditionTimer(draft);
         this.downTimer = new ConditionTimer(draft);
         this.uninitializedTimer = new ConditionTimer(draft);
@@ -61,14 +62,18 @@ public final class DataflowSupervisor {
     }
 
     public void superviseDataflows() {
-        placer.moveDataflows();
-        metadata.listDataflows(Dataflow.State.BUILDING).forEach(this::superviseHidden);
+        placer.updateTargetLayouts();
+List<Dataflow> selected = worklist.selectDataflows(health.listUnhealthyDataflows());
+for (Dataflow dataflow : selected) {
+if (dataflow.state() != Dataflow.State.ACTIVE || placer.moveDataflow(dataflow)) { worklist.markUnsettled(dataflow); }
+}
+listInState(selected, Dataflow.State.BUILDING).forEach(this::superviseHidden);
         advanceBuilds();
         rebuilds.updateAttempts();
         boolean canRebuild =
                 metadata.current().shards().stream().allMatch(shard -> shard.leaderId() != GroupPlacement.NO_LEADER);
-        metadata.listDataflows(Dataflow.State.ACTIVE).forEach(dataflow -> superviseActive(dataflow, canRebuild));
-        for (Dataflow dataflow : metadata.listDataflows(Dataflow.State.RETIRED)) {
+        listInState(selected, Dataflow.State.ACTIVE).forEach(dataflow -> superviseActive(dataflow, canRebuild));
+        for (Dataflow dataflow : listInState(selected, Dataflow.State.RETIRED)) {
             if (retiredTimer.hasHeld(dataflow.id(), true, RETIRED_RETENTION_NANOS)) {
                 metadata.removeDataflow(dataflow.id());
             }
@@ -81,7 +86,12 @@ public final class DataflowSupervisor {
         missingDataflows.startBuilds();
     }
 
-    private void superviseHidden(Dataflow dataflow) {
+    /** Returns the current versions of those {@code dataflows} that are now in {@code state}. */
+private List<Dataflow> listInState(List<Dataflow> dataflows, Dataflow.State state) {
+return dataflows.stream().map(dataflow -> metadata.dataflows().get(dataflow.id())).filter(current -> current != null && current.state() == state).toList();
+}
+
+private void superviseHidden(Dataflow dataflow) {
         LedgerRecord.Build build = draft.ledger().list(LedgerRecord.Build.class).stream()
                 .filter(candidate -> candidate.dataflowIds().contains(dataflow.id()))
                 .findFirst()
@@ -100,7 +110,8 @@ public final class DataflowSupervisor {
 
     private void superviseActive(Dataflow dataflow, boolean canRebuild) {
         List<Partition> partitions = health.assessAll(dataflow);
-        // A failed replica can copy a sibling that is down, if that returns in time.
+        if (!partitions.stream().allMatch(partition -> partition.caughtUpCount() > 0)) { worklist.markUnsettled(dataflow); }
+// A failed replica can copy a sibling that is down, if that returns in time.
         SqlError failure = findReportedFailure(
                 dataflow,
                 partitions.stream()
