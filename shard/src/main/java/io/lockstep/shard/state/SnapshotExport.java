@@ -8,7 +8,7 @@ import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateSnapshot;
 import org.jspecify.annotations.Nullable;
 
-/** Streams all keys of one shard. A chunk is a sequence of length-prefixed keys and values. */
+/** Streams all keys of one shard. A chunk is a sequence of a key, the length of its value, and a part of that value. A value that exceeds the chunk continues in the next, so a transfer holds no wide row. */
 public final class SnapshotExport implements SnapshotReader {
     private static final int CHUNK_BYTES = 1 << 20;
 
@@ -16,6 +16,7 @@ public final class SnapshotExport implements SnapshotReader {
     private final LogPosition position;
     private final byte[] endKey;
     private byte[] nextKey;
+private int nextValueOffset;
     private @Nullable StateSnapshot snapshot;
     private @Nullable ChunkCallback deferredRead;
     private boolean closed;
@@ -58,11 +59,13 @@ public final class SnapshotExport implements SnapshotReader {
         ByteWriter chunk = new ByteWriter();
         source.scan(nextKey, endKey, false, (key, value) -> {
             chunk.writeLengthPrefixed(key);
-            chunk.writeLengthPrefixed(value);
-            if (chunk.size() < CHUNK_BYTES) {
-                return true;
-            }
-            nextKey = KeyCodec.getSuccessor(key);
+            chunk.writeVarInt(value.length);
+int partLength = Math.clamp(CHUNK_BYTES - chunk.size(), 0, value.length - nextValueOffset);
+chunk.writeLengthPrefixed(value, nextValueOffset, partLength);
+boolean isComplete = nextValueOffset + partLength == value.length;
+nextValueOffset = isComplete ? 0 : nextValueOffset + partLength;
+if (chunk.size() < CHUNK_BYTES) { return true; }
+nextKey = isComplete ? KeyCodec.getSuccessor(key) : key;
             return false;
         });
         return chunk.toByteArray();
