@@ -1,5 +1,6 @@
 package io.lockstep.runtime;
 
+import io.lockstep.runtime.work.WorkMeter;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,7 @@ import java.util.random.RandomGenerator;
  * @param inlineSortRows the rows that a query sorts on its event loop
  * @param keyListLength the values of one join input or subquery that may select key ranges of another relation
  * @param viewPageEntries the entries that one page of a view read examines, also if they are skipped or invisible
+ * @param minWorkBudgetUnits the least work after which a step leaves its event loop; see {@link WorkMeter#varyBudgets}
  */
 public record TuningConfig(
         int blockBufferRows,
@@ -32,7 +34,7 @@ public record TuningConfig(
         int executorSliceWorkUnits,
         int inlineSortRows,
         int keyListLength,
-        int viewPageEntries) {
+        int viewPageEntries, long minWorkBudgetUnits) {
     public static final TuningConfig DEFAULT = new TuningConfig(
             /* blockBufferRows= */ 4096,
             /* autocommitBufferRows= */ 256,
@@ -43,7 +45,7 @@ public record TuningConfig(
             /* executorSliceWorkUnits= */ 2048,
             /* inlineSortRows= */ 4096,
             /* keyListLength= */ 1000,
-            /* viewPageEntries= */ 4096);
+            /* viewPageEntries= */ 4096, WorkMeter.BUDGET_UNITS);
 
     /** Returns sizes that a statement of a few dozen rows exceeds. Equal seeds give equal sizes. */
     public static TuningConfig fromSeed(long seed) {
@@ -59,6 +61,6 @@ public record TuningConfig(
                 /* executorSliceWorkUnits= */ random.nextInt(8, 65),
                 /* inlineSortRows= */ random.nextInt(2, 17),
                 /* keyListLength= */ random.nextInt(1, 9),
-                /* viewPageEntries= */ random.nextInt(1, 9));
+                /* viewPageEntries= */ random.nextInt(1, 9), /* minWorkBudgetUnits= */ random.nextInt(1, 65));
     }
 }

@@ -1,5 +1,7 @@
 package io.lockstep.server;
 
+import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.work.WorkMeter;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.protocol.Service;
@@ -72,7 +74,11 @@ public final class NodeProcess {
                             directory.resolve("stores"), config.memory().stateStoreBytes()),
                     config.node().withShardLaneCount(claimed.shardLaneCount()),
                     memory);
-            runtime.start();
+            for (int lane = 0; lane < config.loopCount(); lane++) {
+EventLoop loop = runtime.loop(lane);
+loop.execute(() -> WorkMeter.getCurrent().varyBudgets(config.node().tuning().minWorkBudgetUnits(), loop.random()));
+}
+runtime.start();
             runtime.listenForPeers(config.listen().peer());
             HttpService.start(
                     config.listen().http(), config.listen().sql(), config.clientTls(), node::isCaughtUp, metrics);

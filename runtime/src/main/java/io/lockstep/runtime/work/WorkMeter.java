@@ -1,5 +1,6 @@
 package io.lockstep.runtime.work;
 
+import java.util.random.RandomGenerator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ public final class WorkMeter {
     private long limitUnits;
 
     private long allocatedBytes;
+private long minBudgetUnits;
+private @Nullable RandomGenerator budgetRandom;
 
     private WorkMeter(@Nullable Computation<?> computation) {
         this.computation = computation;
@@ -74,7 +77,7 @@ public final class WorkMeter {
 
     /** Runs {@code work} within a budget, and returns its result, or null if it was interrupted. */
     public static <T> @Nullable T tryWithinBudget(Supplier<T> work) {
-        return tryWithinBudget(BUDGET_UNITS, work);
+        return tryWithinBudget(getCurrent().drawBudget(), work);
     }
 
     public static <T> @Nullable T tryWithinBudget(long unitCount, Supplier<T> work) {
@@ -141,8 +144,17 @@ public final class WorkMeter {
      * @return the argument for {@link #endBudget}, which belongs in a {@code finally} block
      */
     public long startBudget() {
-        return startBudget(BUDGET_UNITS);
-    }
+        return startBudget(drawBudget()); }
+
+/** Draws this thread's later budgets from {@code minUnits} to {@link #BUDGET_UNITS}, so that tests interrupt every charge. */
+public void varyBudgets(long minUnits, RandomGenerator random) {
+minBudgetUnits = minUnits;
+budgetRandom = minUnits < BUDGET_UNITS ? random : null;
+}
+
+private long drawBudget() {
+return budgetRandom == null ? BUDGET_UNITS : (long) (minBudgetUnits * Math.pow((double) BUDGET_UNITS / minBudgetUnits, budgetRandom.nextDouble()));
+}
 
     private long startBudget(long unitCount) {
         long previousLimit = limitUnits;
@@ -162,8 +174,7 @@ public final class WorkMeter {
     /** Starts an independent step, such as a row: frees the memory of the previous one, and renews any budget. */
     public void startStep() {
         allocatedBytes = 0;
-        if (computation == null && limitUnits != UNLIMITED) {
-            limitUnits = totalUnits + BUDGET_UNITS;
+        if (computation == null && limitUnits != UNLIMITED) { limitUnits = totalUnits + drawBudget();
         }
     }
 

@@ -115,7 +115,10 @@ final class RandomModifications {
             return context.drawScalarSubquery(
                     column.type(), isCorrelated ? conditions.qualifyColumns(unassigned) : List.of());
         }
-        return switch (choices.drawInt(0, 9)) {
+        if (column.type() == ValueType.TEXT && choices.drawBoolean(0.2)) {
+return "right(%s || %s, 4)".formatted(TextWidth.MIXED.drawValue(choices), conditions.qualifyColumn(column));
+}
+return switch (choices.drawInt(0, 9)) {
             case 0 -> "DEFAULT";
             case 1, 2, 3, 4 -> context.drawAssignedValue(column);
             default -> new RandomExpressions(choices, readableColumns).drawOfType(column.type(), choices.drawInt(0, 1));

@@ -20,13 +20,16 @@ final class RandomQueries {
             CREATE INDEX ON w (a, b DESC, i);
             """;
 
-    private record From(String sql, List<String> aliases) {}
+    private static final int WIDE_VALUE_INTERVAL = 20;
+
+private record From(String sql, List<String> aliases) {}
 
     private final SplittableRandom random;
-    private int aliasCount;
+    private final int textWidth;
+private int aliasCount;
 
     private RandomQueries(long seed) {
-        random = new SplittableRandom(seed);
+        random = new SplittableRandom(seed); textWidth = (int) Math.pow(2, random.nextDouble(6, 19));
     }
 
     /** Returns a script with a query for each seed below {@code queryCount}. */
@@ -60,9 +63,7 @@ final class RandomQueries {
             return "SELECT %s, count(*), max(%s), count(DISTINCT %s) FILTER (WHERE %s)%s GROUP BY 1%s"
                     .formatted(
                             key,
-                            generateValue(from),
-                            generateColumn(from),
-                            generatePredicate(from, 0),
+                            generateValue(from), pickOne(generateColumn(from), generateWideText(generateColumn(from))), generatePredicate(from, 0),
                             source,
                             pickOne("", " HAVING count(*) > 1 AND 0 < " + key));
         }
@@ -82,7 +83,7 @@ final class RandomQueries {
         From left = generateFrom(depth - 1);
         From right = generateFrom(random.nextInt(depth));
         From both = combineItems(left, pickOne(" JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN "), right);
-        String equality = generateColumn(left) + " = " + generateColumn(right);
+        String equality = random.nextInt(WIDE_VALUE_INTERVAL / 4) == 0 ? generateWideText(generateColumn(left)) + " = " + generateWideText(generateColumn(right)) : generateColumn(left) + " = " + generateColumn(right);
         String condition =
                 pickOne(equality, equality + " AND " + generatePredicate(both, 0), repeatInBranches(equality, both));
         return new From("(%s ON %s)".formatted(both.sql, condition), both.aliases);
@@ -133,11 +134,18 @@ final class RandomQueries {
 
     private String generateValue(From from) {
         String column = generateColumn(from);
-        return pickOne(
-                column, column, column + " + 1", "coalesce(" + column + ", 1)", Integer.toString(random.nextInt(4)));
+        if (random.nextInt(WIDE_VALUE_INTERVAL) == 0) {
+return "right(%s, 1)::int".formatted(generateWideText(column));
+}
+return pickOne(column, column, column + " + 1", "coalesce(" + column + ", 1)", Integer.toString(random.nextInt(4)));
     }
 
-    private String generateColumn(From from) {
+    /** Returns text whose width is anywhere from a few bytes to beyond a narrow row and a work budget. */
+private String generateWideText(String column) {
+return "(repeat('0', %d) || %s)".formatted(textWidth, column);
+}
+
+private String generateColumn(From from) {
         return from.aliases.get(random.nextInt(from.aliases.size())) + pickOne(".k", ".i", ".a", ".b");
     }
 

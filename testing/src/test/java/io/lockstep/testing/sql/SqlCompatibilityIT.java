@@ -58,8 +58,10 @@ final class SqlCompatibilityIT {
     }
 
     @Test
-    void randomQueriesMatchPostgres() throws SQLException {
-        assertSameOutcomes(RandomQueries.generateScript(Integer.getInteger("lockstep.random.queries", 500)), "simple");
+void randomQueriesMatchPostgres() throws Exception {
+String script = RandomQueries.generateScript(Integer.getInteger("lockstep.random.queries", 500));
+assertSameOutcomes(script, "simple");
+try (TestCluster tuned = TestCluster.start("--shards", "4", "--tuning-seed", "1")) { assertSameOutcomes(tuned, script, "simple"); }
     }
 
     /** The width of the row determines which operator's charge exceeds the work budget. */
@@ -75,11 +77,13 @@ final class SqlCompatibilityIT {
         assertSameOutcomes(script + "DROP TABLE widths", "simple");
     }
 
-    private static void assertSameOutcomes(String script, String queryMode) throws SQLException {
+    private static void assertSameOutcomes(String script, String queryMode) throws SQLException { assertSameOutcomes(cluster, script, queryMode); }
+
+private static void assertSameOutcomes(TestCluster nodes, String script, String queryMode) throws SQLException {
         String option = "&preferQueryMode=" + queryMode;
         SoftAssertions assertions = new SoftAssertions();
         List<String> outcomes = new ArrayList<>();
-        try (Connection actual = DriverManager.getConnection(cluster.getJdbcUrl(1) + option);
+        try (Connection actual = DriverManager.getConnection(nodes.getJdbcUrl(1) + option);
                 Connection expected = DriverManager.getConnection(postgres.getJdbcUrl() + option)) {
             assertThat(describeOutcome(actual, "SET lockstep.atomicity = 'per_key'"))
                     .isEqualTo("0 rows");
