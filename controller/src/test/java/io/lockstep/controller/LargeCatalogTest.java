@@ -31,19 +31,21 @@ class LargeCatalogTest {
     private final Table table = cluster.createTable("t");
 
     @Test
-void moreViewsThanOneStepVisitsAreRebuiltMovedAndRemoved() {
-IntStream.range(0, 60).forEach(index -> cluster.createView("v" + index, Plans.scanTable(table)));
-long failedId = cluster.listDataflows(Dataflow.State.ACTIVE).getLast().id();
-cluster.hasFailed = dataflow -> dataflow.id() == failedId;
-cluster.runUntil(() -> !cluster.getMetadata().dataflows().containsKey(failedId));
+    void moreViewsThanOneStepVisitsAreRebuiltMovedAndRemoved() {
+        IntStream.range(0, 60).forEach(index -> cluster.createView("v" + index, Plans.scanTable(table)));
+        long failedId = cluster.listDataflows(Dataflow.State.ACTIVE).getLast().id();
+        cluster.hasFailed = dataflow -> dataflow.id() == failedId;
+        cluster.runUntil(() -> !cluster.getMetadata().dataflows().containsKey(failedId));
 
-cluster.awaitValue(cluster.startAlterSystem("view_replicas", 1));
-cluster.simulation.runFor(Duration.ofSeconds(3));
-assertThat(cluster.getMetadata().dataflows().values()).hasSize(60).allMatch(dataflow -> dataflow.viewNodeIds().getFirst().size() == 1);
-}
+        cluster.awaitValue(cluster.startAlterSystem("view_replicas", 1));
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.getMetadata().dataflows().values())
+                .hasSize(60)
+                .allMatch(dataflow -> dataflow.viewNodeIds().getFirst().size() == 1);
+    }
 
-@Test
-void failedViewsAreRebuiltAFewAtATime() {
+    @Test
+    void failedViewsAreRebuiltAFewAtATime() {
         Set<Long> failedIds = createViews();
         cluster.hasFailed = dataflow -> failedIds.contains(dataflow.id());
         cluster.isScanning = dataflow -> dataflow.definition().relationName().startsWith("v");

@@ -34,7 +34,8 @@ public record TuningConfig(
         int executorSliceWorkUnits,
         int inlineSortRows,
         int keyListLength,
-        int viewPageEntries, long minWorkBudgetUnits) {
+        int viewPageEntries,
+        long minWorkBudgetUnits) {
     public static final TuningConfig DEFAULT = new TuningConfig(
             /* blockBufferRows= */ 4096,
             /* autocommitBufferRows= */ 256,
@@ -45,7 +46,8 @@ public record TuningConfig(
             /* executorSliceWorkUnits= */ 2048,
             /* inlineSortRows= */ 4096,
             /* keyListLength= */ 1000,
-            /* viewPageEntries= */ 4096, WorkMeter.BUDGET_UNITS);
+            /* viewPageEntries= */ 4096,
+            WorkMeter.BUDGET_UNITS);
 
     /** Returns sizes that a statement of a few dozen rows exceeds. Equal seeds give equal sizes. */
     public static TuningConfig fromSeed(long seed) {
@@ -61,6 +63,7 @@ public record TuningConfig(
                 /* executorSliceWorkUnits= */ random.nextInt(8, 65),
                 /* inlineSortRows= */ random.nextInt(2, 17),
                 /* keyListLength= */ random.nextInt(1, 9),
-                /* viewPageEntries= */ random.nextInt(1, 9), /* minWorkBudgetUnits= */ random.nextInt(1, 65));
+                /* viewPageEntries= */ random.nextInt(1, 9),
+                /* minWorkBudgetUnits= */ random.nextInt(1, 65));
     }
 }

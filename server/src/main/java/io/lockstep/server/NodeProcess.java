@@ -1,7 +1,5 @@
 package io.lockstep.server;
 
-import io.lockstep.runtime.EventLoop;
-import io.lockstep.runtime.work.WorkMeter;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lockstep.protocol.Service;
@@ -9,10 +7,12 @@ import io.lockstep.protocol.cluster.Role;
 import io.lockstep.protocol.cluster.ShardLane;
 import io.lockstep.runtime.Connection;
 import io.lockstep.runtime.ConnectionHandler;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.HeapPages;
 import io.lockstep.runtime.os.ThreadScheduling;
 import io.lockstep.runtime.system.SystemRuntime;
 import io.lockstep.runtime.system.transport.ClientEncryption;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.server.http.HttpService;
 import io.lockstep.sql.analyzer.Analyzer;
 import io.lockstep.storage.RocksStateStoreFactory;
@@ -75,10 +75,11 @@ public final class NodeProcess {
                     config.node().withShardLaneCount(claimed.shardLaneCount()),
                     memory);
             for (int lane = 0; lane < config.loopCount(); lane++) {
-EventLoop loop = runtime.loop(lane);
-loop.execute(() -> WorkMeter.getCurrent().varyBudgets(config.node().tuning().minWorkBudgetUnits(), loop.random()));
-}
-runtime.start();
+                EventLoop loop = runtime.loop(lane);
+                loop.execute(() -> WorkMeter.getCurrent()
+                        .varyBudgets(config.node().tuning().minWorkBudgetUnits(), loop.random()));
+            }
+            runtime.start();
             runtime.listenForPeers(config.listen().peer());
             HttpService.start(
                     config.listen().http(), config.listen().sql(), config.clientTls(), node::isCaughtUp, metrics);

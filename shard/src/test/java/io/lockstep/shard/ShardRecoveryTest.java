@@ -82,9 +82,10 @@ class ShardRecoveryTest {
     @Test
     void refillsEmptyReplicaFromSnapshotAfterLogIsDiscarded() {
         for (int round = 0; round < 200; round++) {
-            cluster.commit(1, "UPDATE counters SET total = total + 1, padding = repeat('x', 100000) WHERE id = 1"); }
-cluster.commit(1, "UPDATE counters SET padding = repeat('xyz', 900000) WHERE id = 1");
-simulation.runFor(Duration.ofSeconds(70));
+            cluster.commit(1, "UPDATE counters SET total = total + 1, padding = repeat('x', 100000) WHERE id = 1");
+        }
+        cluster.commit(1, "UPDATE counters SET padding = repeat('xyz', 900000) WHERE id = 1");
+        simulation.runFor(Duration.ofSeconds(70));
         ChangeSubscription subscription = new ChangeStreamClient(cluster.clientRuntime, 0, cluster.view, () -> {})
                 .subscribe(ShardCluster.getShardId(1), 0, 1000);
         simulation.runUntil(subscription::isTruncated, Duration.ofSeconds(10));
@@ -95,7 +96,8 @@ simulation.runFor(Duration.ofSeconds(70));
         Cut cut = cluster.awaitCut();
         simulation.node(1).crash();
         simulation.node(2).crash();
-        assertThat(cluster.scan(cut, cluster.getStorageId("counters")).getFirst()).contains(200L, "xyz".repeat(900_000));
+        assertThat(cluster.scan(cut, cluster.getStorageId("counters")).getFirst())
+                .contains(200L, "xyz".repeat(900_000));
     }
 
     @Test

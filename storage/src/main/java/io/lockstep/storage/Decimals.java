@@ -7,7 +7,7 @@ import java.math.BigDecimal;
 /** Converts between decimals and their digits, which takes more than linear time. */
 public final class Decimals {
     /** Up to this length the JDK's quadratic parser is fast, and a conversion is not worth recording. */
-    private static final int MAX_SHORT_LENGTH = 256;
+    static final int MAX_SHORT_LENGTH = 256;
 
     private Decimals() {}
 

@@ -2,6 +2,7 @@ package io.lockstep.storage;
 
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.WorkMeter;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,11 @@ public final class PackedRows {
             return offsetsAndLengths[2 * index + 1];
         }
 
+        /** See {@link PackedRows#chargeDecimalParsing}. */
+        public void chargeDecimalParsing(int index) {
+            PackedRows.chargeDecimalParsing(packed, offsetsAndLengths[2 * index], getEncodedLength(index));
+        }
+
         public int getPackedLength() {
             return packed.length;
         }
@@ -48,6 +54,24 @@ public final class PackedRows {
     }
 
     private PackedRows() {}
+
+    /** Charges the work meter for the decimals of one row, whose decoding takes more than linear time. */
+    public static void chargeDecimalParsing(byte[] bytes, int offset, int length) {
+        if (length <= Decimals.MAX_SHORT_LENGTH) {
+            return;
+        }
+        for (int field = offset, end; field < offset + length; field = end) {
+            end = RowCodec.skipField(bytes, field);
+            if (end - field > Decimals.MAX_SHORT_LENGTH) {
+                int start = RowCodec.payloadOffset(bytes, field);
+                switch (RowCodec.typeAt(bytes, field)) {
+                    case DECIMAL -> WorkMeter.chargeWork(Decimals.estimateWorkUnits(end - start));
+                    case ARRAY -> chargeDecimalParsing(bytes, start, end - start);
+                    default -> {}
+                }
+            }
+        }
+    }
 
     /** Returns a list that decodes a row whenever it is read, which spreads the work over the reader's time slices. */
     public static <T> List<T> decodeLazily(byte[] packed, RowDecoder<T> decoder) {

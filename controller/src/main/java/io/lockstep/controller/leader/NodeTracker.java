@@ -1,7 +1,5 @@
 package io.lockstep.controller.leader;
 
-import java.util.HashSet;
-import java.util.function.LongUnaryOperator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,10 +12,12 @@ import io.lockstep.protocol.cluster.NodeDescriptor;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +69,21 @@ public final class NodeTracker {
     }
 
     /** Returns the dataflows with a replica that has failed, or that is behind the cut which {@code minAppliedCuts} derives from its node's latest one. */
-public Set<Long> listAbnormalDataflows(LongUnaryOperator minAppliedCuts) {
-Set<Long> ids = new HashSet<>();
-observations.forEach((nodeId, observation) -> {
- if (observation.complete != null && isLive(nodeId)) {
-  long minAppliedCut = Math.max(0, minAppliedCuts.applyAsLong(observation.complete.status.cutNumber()));
-  observation.listProgress().filter(replica -> replica.failure() != null || replica.appliedCut() < minAppliedCut).forEach(replica -> ids.add(replica.dataflowId()));
- }
-});
-return ids;
-}
+    public Set<Long> listAbnormalDataflows(LongUnaryOperator minAppliedCuts) {
+        Set<Long> ids = new HashSet<>();
+        observations.forEach((nodeId, observation) -> {
+            if (observation.complete != null && isLive(nodeId)) {
+                long minAppliedCut = Math.max(0, minAppliedCuts.applyAsLong(observation.complete.status.cutNumber()));
+                observation
+                        .listProgress()
+                        .filter(replica -> replica.failure() != null || replica.appliedCut() < minAppliedCut)
+                        .forEach(replica -> ids.add(replica.dataflowId()));
+            }
+        });
+        return ids;
+    }
 
-/** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */
+    /** Returns the latest cut that {@code nodeId} knew when it reported {@code progress}. */
     public long getKnownCut(int nodeId, ReplicaProgress progress) {
         return requireNonNull(getObservation(nodeId).findStatusOf(new ReplicaKey(progress)))
                 .status

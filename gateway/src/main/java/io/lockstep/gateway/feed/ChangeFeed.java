@@ -16,6 +16,8 @@ import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.protocol.stream.Subscription;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.work.Computation;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
@@ -54,6 +56,11 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
     private final long startNanos;
     private Cancellable progressTimer = Cancellable.NONE;
     private @Nullable OpenStream stream;
+
+    /** Decodes the first queued frame into {@link #decodedRows}. */
+    private @Nullable Cancellable decoding;
+
+    private @Nullable List<Object[]> decodedRows;
     private @Nullable PageRequest request;
     private @Nullable SqlError failure;
     private long dataflowId = NO_DATAFLOW;
@@ -109,6 +116,9 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         if (!isClosed) {
             isClosed = true;
             progressTimer.cancel();
+            if (decoding != null) {
+                decoding.cancel();
+            }
             listeners.forEach(Cancellable::cancel);
             subscriber.close();
             queueMemory.release();
@@ -198,9 +208,14 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
         }
         Frame frame;
         while (rows.isEmpty() && (frame = open.subscription().peek()) != null && frame.cut() <= latestCut) {
+            List<Object[]> frameRows = tryDecodeRows(open.decoder(), frame);
+            if (frameRows == null) {
+                break;
+            }
             open.subscription().poll();
             queueMemory.resize(open.subscription().getQueuedBytes());
-            open.decoder().decodeFrame(frame, rows);
+            open.decoder().checkErrorRows(frame);
+            rows.addAll(frameRows);
             completedCut = frame.isLast() ? frame.cut() : NO_CUT;
             session.token().addCut(frame.cut());
             hasUnconfirmedRows |= !rows.isEmpty();
@@ -213,6 +228,28 @@ public final class ChangeFeed implements RowSource, StreamSubscriber.Listener {
             hasUnconfirmedRows = false;
             isProgressDue = false;
             rows.add(open.decoder().createProgressRow(completedCut));
+        }
+        return rows;
+    }
+
+    /** Returns the rows of the first queued frame, or null while a computation decodes them. */
+    private @Nullable List<Object[]> tryDecodeRows(FeedDecoder decoder, Frame frame) {
+        if (decoding != null) {
+            List<Object[]> rows = decodedRows;
+            decodedRows = null;
+            decoding = rows == null ? decoding : null;
+            return rows;
+        }
+        List<Object[]> rows = WorkMeter.tryWithinBudget(() -> decoder.decodeRows(frame));
+        if (rows == null) {
+            decoding = Computation.start(
+                    lane.loop(),
+                    () -> decoder.decodeRows(frame),
+                    result -> {
+                        decodedRows = result;
+                        deliverRows();
+                    },
+                    cause -> fail(Futures.toSqlError(cause)));
         }
         return rows;
     }

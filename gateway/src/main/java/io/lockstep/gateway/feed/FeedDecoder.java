@@ -15,7 +15,10 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,19 +45,30 @@ final class FeedDecoder {
         firstReportedCut = definition.startCut().number() + (includesSnapshot ? 0 : 1);
     }
 
-    /** Appends the changes of {@code frame} to {@code rows}. Throws if it completes a cut that has an error row. */
-    void decodeFrame(Frame frame, List<Object[]> rows) {
+    /** Returns the changes of {@code frame}. It is metered, and may run off the loop. */
+    List<Object[]> decodeRows(Frame frame) {
+        List<Object[]> rows = new ArrayList<>();
         for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); ) {
-            if (change.channel() == ChangeFormat.ERROR_CHANNEL) {
-                errorRowCount += change.weight();
-                lastError = change.weight() > 0 ? ChangeFormat.ERROR_CODEC.decode(change.copyValue()) : lastError;
-            } else if (frame.cut() >= firstReportedCut) {
+            if (change.channel() != ChangeFormat.ERROR_CHANNEL && frame.cut() >= firstReportedCut) {
+                ValueCosts.chargeEncodedRow(change.valueLength());
+                PackedRows.chargeDecimalParsing(change.payload(), change.valueOffset(), change.valueLength());
                 Object[] spineRow = RowCodec.decode(change.payload(), change.valueOffset(), change.valueLength());
                 Object[] row = createRow(frame.cut(), change.weight());
                 for (int i = 0; i < spineColumns.length; i++) {
                     row[LEADING_COLUMNS.size() + i] = spineRow[spineColumns[i]];
                 }
                 rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    /** Counts the error rows of the next frame, and throws if it completes a cut that has one. */
+    void checkErrorRows(Frame frame) {
+        for (ChangeReader change = new ChangeReader(frame.payload()); change.next(); ) {
+            if (change.channel() == ChangeFormat.ERROR_CHANNEL) {
+                errorRowCount += change.weight();
+                lastError = change.weight() > 0 ? ChangeFormat.ERROR_CODEC.decode(change.copyValue()) : lastError;
             }
         }
         if (frame.isLast() && errorRowCount > 0) {

@@ -72,11 +72,13 @@ public final class DataflowMap extends ForwardingMap<Long, Dataflow> implements 
     }
 
     /** Returns the first {@code maxCount} ids above {@code dataflowId}. */
-public List<Long> listIdsAfter(long dataflowId, int maxCount) {
-return byId.navigableKeySet().tailSet(dataflowId, false).stream().limit(maxCount).toList();
-}
+    public List<Long> listIdsAfter(long dataflowId, int maxCount) {
+        return byId.navigableKeySet().tailSet(dataflowId, false).stream()
+                .limit(maxCount)
+                .toList();
+    }
 
-public List<Dataflow> listActive(int relationId) {
+    public List<Dataflow> listActive(int relationId) {
         return listByRelation(relationId).stream()
                 .filter(dataflow -> dataflow.state() == Dataflow.State.ACTIVE)
                 .toList();

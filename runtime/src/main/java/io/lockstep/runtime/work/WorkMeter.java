@@ -1,7 +1,7 @@
 package io.lockstep.runtime.work;
 
-import java.util.random.RandomGenerator;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +37,8 @@ public final class WorkMeter {
     private long limitUnits;
 
     private long allocatedBytes;
-private long minBudgetUnits;
-private @Nullable RandomGenerator budgetRandom;
+    private long minBudgetUnits;
+    private @Nullable RandomGenerator budgetRandom;
 
     private WorkMeter(@Nullable Computation<?> computation) {
         this.computation = computation;
@@ -144,17 +144,20 @@ private @Nullable RandomGenerator budgetRandom;
      * @return the argument for {@link #endBudget}, which belongs in a {@code finally} block
      */
     public long startBudget() {
-        return startBudget(drawBudget()); }
+        return startBudget(drawBudget());
+    }
 
-/** Draws this thread's later budgets from {@code minUnits} to {@link #BUDGET_UNITS}, so that tests interrupt every charge. */
-public void varyBudgets(long minUnits, RandomGenerator random) {
-minBudgetUnits = minUnits;
-budgetRandom = minUnits < BUDGET_UNITS ? random : null;
-}
+    /** Draws this thread's later budgets from {@code minUnits} to {@link #BUDGET_UNITS}, so that tests interrupt every charge. */
+    public void varyBudgets(long minUnits, RandomGenerator random) {
+        minBudgetUnits = minUnits;
+        budgetRandom = minUnits < BUDGET_UNITS ? random : null;
+    }
 
-private long drawBudget() {
-return budgetRandom == null ? BUDGET_UNITS : (long) (minBudgetUnits * Math.pow((double) BUDGET_UNITS / minBudgetUnits, budgetRandom.nextDouble()));
-}
+    private long drawBudget() {
+        return budgetRandom == null
+                ? BUDGET_UNITS
+                : (long) (minBudgetUnits * Math.pow((double) BUDGET_UNITS / minBudgetUnits, budgetRandom.nextDouble()));
+    }
 
     private long startBudget(long unitCount) {
         long previousLimit = limitUnits;
@@ -174,7 +177,8 @@ return budgetRandom == null ? BUDGET_UNITS : (long) (minBudgetUnits * Math.pow((
     /** Starts an independent step, such as a row: frees the memory of the previous one, and renews any budget. */
     public void startStep() {
         allocatedBytes = 0;
-        if (computation == null && limitUnits != UNLIMITED) { limitUnits = totalUnits + drawBudget();
+        if (computation == null && limitUnits != UNLIMITED) {
+            limitUnits = totalUnits + drawBudget();
         }
     }
 

@@ -16,7 +16,7 @@ public final class SnapshotExport implements SnapshotReader {
     private final LogPosition position;
     private final byte[] endKey;
     private byte[] nextKey;
-private int nextValueOffset;
+    private int nextValueOffset;
     private @Nullable StateSnapshot snapshot;
     private @Nullable ChunkCallback deferredRead;
     private boolean closed;
@@ -60,12 +60,14 @@ private int nextValueOffset;
         source.scan(nextKey, endKey, false, (key, value) -> {
             chunk.writeLengthPrefixed(key);
             chunk.writeVarInt(value.length);
-int partLength = Math.clamp(CHUNK_BYTES - chunk.size(), 0, value.length - nextValueOffset);
-chunk.writeLengthPrefixed(value, nextValueOffset, partLength);
-boolean isComplete = nextValueOffset + partLength == value.length;
-nextValueOffset = isComplete ? 0 : nextValueOffset + partLength;
-if (chunk.size() < CHUNK_BYTES) { return true; }
-nextKey = isComplete ? KeyCodec.getSuccessor(key) : key;
+            int partLength = Math.clamp(CHUNK_BYTES - chunk.size(), 0, value.length - nextValueOffset);
+            chunk.writeLengthPrefixed(value, nextValueOffset, partLength);
+            boolean isComplete = nextValueOffset + partLength == value.length;
+            nextValueOffset = isComplete ? 0 : nextValueOffset + partLength;
+            if (chunk.size() < CHUNK_BYTES) {
+                return true;
+            }
+            nextKey = isComplete ? KeyCodec.getSuccessor(key) : key;
             return false;
         });
         return chunk.toByteArray();

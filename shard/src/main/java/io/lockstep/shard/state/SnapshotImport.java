@@ -16,8 +16,8 @@ public final class SnapshotImport implements SnapshotWriter {
     private final int shardId;
     private final Consumer<AppliedState> onInstalled;
     private byte @Nullable [] header;
-private byte @Nullable [] partialValue;
-private int partialLength;
+    private byte @Nullable [] partialValue;
+    private int partialLength;
 
     public SnapshotImport(ShardStore store, StateWriter writer, int shardId, Consumer<AppliedState> onInstalled) {
         this.store = store;
@@ -35,7 +35,10 @@ private int partialLength;
                     ByteReader input = new ByteReader(chunk);
                     while (input.hasRemaining()) {
                         byte[] key = input.readLengthPrefixed();
-                        byte[] value = readValuePart(input); if (Arrays.equals(key, headerKey)) { header = value; } else if (value != null) {
+                        byte[] value = readValuePart(input);
+                        if (Arrays.equals(key, headerKey)) {
+                            header = value;
+                        } else if (value != null) {
                             batch.put(key, value);
                         }
                     }
@@ -44,19 +47,19 @@ private int partialLength;
     }
 
     /** Returns the value if this part completes it. */
-private byte @Nullable [] readValuePart(ByteReader input) {
-int valueLength = input.readVarInt();
-byte[] value = partialValue == null ? new byte[valueLength] : partialValue;
-int partLength = input.readVarInt();
-System.arraycopy(input.array(), input.skip(partLength), value, partialLength, partLength);
-boolean isComplete = partialLength + partLength == valueLength;
-partialValue = isComplete ? null : value;
-partialLength = isComplete ? 0 : partialLength + partLength;
-return isComplete ? value : null;
-}
+    private byte @Nullable [] readValuePart(ByteReader input) {
+        int valueLength = input.readVarInt();
+        byte[] value = partialValue == null ? new byte[valueLength] : partialValue;
+        int partLength = input.readVarInt();
+        System.arraycopy(input.array(), input.skip(partLength), value, partialLength, partLength);
+        boolean isComplete = partialLength + partLength == valueLength;
+        partialValue = isComplete ? null : value;
+        partialLength = isComplete ? 0 : partialLength + partLength;
+        return isComplete ? value : null;
+    }
 
-@Override
-public void finish(Runnable onDurable) {
+    @Override
+    public void finish(Runnable onDurable) {
         byte[] encodedHeader = requireNonNull(header, "snapshot has no header");
         writer.submitBatch(batch -> batch.put(StorageKeys.forHeader(shardId), encodedHeader), () -> {});
         writer.submit(

@@ -11,6 +11,7 @@ public record RowPage(List<Object[]> rows, boolean isLast) {
     public Object[] decodeRow(int index) {
         if (rows instanceof PackedRows.LazyList<?> packed) {
             ValueCosts.chargeEncodedRow(packed.getEncodedLength(index));
+            packed.chargeDecimalParsing(index);
         }
         return rows.get(index);
     }

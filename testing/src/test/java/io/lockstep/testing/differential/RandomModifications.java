@@ -116,9 +116,9 @@ final class RandomModifications {
                     column.type(), isCorrelated ? conditions.qualifyColumns(unassigned) : List.of());
         }
         if (column.type() == ValueType.TEXT && choices.drawBoolean(0.2)) {
-return "right(%s || %s, 4)".formatted(TextWidth.MIXED.drawValue(choices), conditions.qualifyColumn(column));
-}
-return switch (choices.drawInt(0, 9)) {
+            return "right(%s || %s, 4)".formatted(TextWidth.MIXED.drawValue(choices), conditions.qualifyColumn(column));
+        }
+        return switch (choices.drawInt(0, 9)) {
             case 0 -> "DEFAULT";
             case 1, 2, 3, 4 -> context.drawAssignedValue(column);
             default -> new RandomExpressions(choices, readableColumns).drawOfType(column.type(), choices.drawInt(0, 1));

@@ -145,10 +145,13 @@ final class RandomValues {
                 values.put(column.sql(), choices.drawOneOf("32767", "32768"));
             } else if (column.type() == ValueType.TEXT && choices.drawBoolean(0.05 * errorScale)) {
                 values.put(column.sql(), column.type().drawExtremeValue(choices));
-} else if (column.type() == ValueType.TEXT && choices.drawBoolean(0.1 * errorScale)) {
-// Several such values still fit one index key.
-values.put(column.sql(), "a".repeat(choices.drawOneOf(255, 1_020, 1_500)) + column.type().drawRareValue(choices));
-}
+            } else if (column.type() == ValueType.TEXT && choices.drawBoolean(0.1 * errorScale)) {
+                // Several such values still fit one index key.
+                values.put(
+                        column.sql(),
+                        "a".repeat(choices.drawOneOf(255, 1_020, 1_500))
+                                + column.type().drawRareValue(choices));
+            }
         }
         return values;
     }

@@ -22,14 +22,15 @@ final class RandomQueries {
 
     private static final int WIDE_VALUE_INTERVAL = 20;
 
-private record From(String sql, List<String> aliases) {}
+    private record From(String sql, List<String> aliases) {}
 
     private final SplittableRandom random;
     private final int textWidth;
-private int aliasCount;
+    private int aliasCount;
 
     private RandomQueries(long seed) {
-        random = new SplittableRandom(seed); textWidth = (int) Math.pow(2, random.nextDouble(6, 19));
+        random = new SplittableRandom(seed);
+        textWidth = (int) Math.pow(2, random.nextDouble(6, 19));
     }
 
     /** Returns a script with a query for each seed below {@code queryCount}. */
@@ -63,7 +64,9 @@ private int aliasCount;
             return "SELECT %s, count(*), max(%s), count(DISTINCT %s) FILTER (WHERE %s)%s GROUP BY 1%s"
                     .formatted(
                             key,
-                            generateValue(from), pickOne(generateColumn(from), generateWideText(generateColumn(from))), generatePredicate(from, 0),
+                            generateValue(from),
+                            pickOne(generateColumn(from), generateWideText(generateColumn(from))),
+                            generatePredicate(from, 0),
                             source,
                             pickOne("", " HAVING count(*) > 1 AND 0 < " + key));
         }
@@ -83,7 +86,9 @@ private int aliasCount;
         From left = generateFrom(depth - 1);
         From right = generateFrom(random.nextInt(depth));
         From both = combineItems(left, pickOne(" JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN "), right);
-        String equality = random.nextInt(WIDE_VALUE_INTERVAL / 4) == 0 ? generateWideText(generateColumn(left)) + " = " + generateWideText(generateColumn(right)) : generateColumn(left) + " = " + generateColumn(right);
+        String equality = random.nextInt(WIDE_VALUE_INTERVAL / 4) == 0
+                ? generateWideText(generateColumn(left)) + " = " + generateWideText(generateColumn(right))
+                : generateColumn(left) + " = " + generateColumn(right);
         String condition =
                 pickOne(equality, equality + " AND " + generatePredicate(both, 0), repeatInBranches(equality, both));
         return new From("(%s ON %s)".formatted(both.sql, condition), both.aliases);
@@ -135,17 +140,18 @@ private int aliasCount;
     private String generateValue(From from) {
         String column = generateColumn(from);
         if (random.nextInt(WIDE_VALUE_INTERVAL) == 0) {
-return "right(%s, 1)::int".formatted(generateWideText(column));
-}
-return pickOne(column, column, column + " + 1", "coalesce(" + column + ", 1)", Integer.toString(random.nextInt(4)));
+            return "right(%s, 1)::int".formatted(generateWideText(column));
+        }
+        return pickOne(
+                column, column, column + " + 1", "coalesce(" + column + ", 1)", Integer.toString(random.nextInt(4)));
     }
 
     /** Returns text whose width is anywhere from a few bytes to beyond a narrow row and a work budget. */
-private String generateWideText(String column) {
-return "(repeat('0', %d) || %s)".formatted(textWidth, column);
-}
+    private String generateWideText(String column) {
+        return "(repeat('0', %d) || %s)".formatted(textWidth, column);
+    }
 
-private String generateColumn(From from) {
+    private String generateColumn(From from) {
         return from.aliases.get(random.nextInt(from.aliases.size())) + pickOne(".k", ".i", ".a", ".b");
     }
 

@@ -58,10 +58,12 @@ final class SqlCompatibilityIT {
     }
 
     @Test
-void randomQueriesMatchPostgres() throws Exception {
-String script = RandomQueries.generateScript(Integer.getInteger("lockstep.random.queries", 500));
-assertSameOutcomes(script, "simple");
-try (TestCluster tuned = TestCluster.start("--shards", "4", "--tuning-seed", "1")) { assertSameOutcomes(tuned, script, "simple"); }
+    void randomQueriesMatchPostgres() throws Exception {
+        String script = RandomQueries.generateScript(Integer.getInteger("lockstep.random.queries", 500));
+        assertSameOutcomes(script, "simple");
+        try (TestCluster tuned = TestCluster.start("--shards", "4", "--tuning-seed", "1")) {
+            assertSameOutcomes(tuned, script, "simple");
+        }
     }
 
     /** The width of the row determines which operator's charge exceeds the work budget. */
@@ -77,9 +79,11 @@ try (TestCluster tuned = TestCluster.start("--shards", "4", "--tuning-seed", "1"
         assertSameOutcomes(script + "DROP TABLE widths", "simple");
     }
 
-    private static void assertSameOutcomes(String script, String queryMode) throws SQLException { assertSameOutcomes(cluster, script, queryMode); }
+    private static void assertSameOutcomes(String script, String queryMode) throws SQLException {
+        assertSameOutcomes(cluster, script, queryMode);
+    }
 
-private static void assertSameOutcomes(TestCluster nodes, String script, String queryMode) throws SQLException {
+    private static void assertSameOutcomes(TestCluster nodes, String script, String queryMode) throws SQLException {
         String option = "&preferQueryMode=" + queryMode;
         SoftAssertions assertions = new SoftAssertions();
         List<String> outcomes = new ArrayList<>();

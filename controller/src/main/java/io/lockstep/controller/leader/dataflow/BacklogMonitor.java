@@ -1,6 +1,5 @@
 package io.lockstep.controller.leader.dataflow;
 
-import java.util.TreeSet;
 import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
@@ -11,7 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeSet;
 
 /** Derives from the heartbeats how far each active dataflow lags, and whether it advances. */
 public final class BacklogMonitor {
@@ -30,7 +29,7 @@ public final class BacklogMonitor {
     private final Draft draft;
     private final CutChain cuts;
     private final DataflowHealth health;
-private final DataflowWorklist worklist;
+    private final DataflowWorklist worklist;
 
     /** By dataflow id, the first heartbeat that showed its current applied cut. */
     private Map<Long, DataflowHealth.ViewPosition> lastAdvances = Map.of();
@@ -41,7 +40,8 @@ private final DataflowWorklist worklist;
     public BacklogMonitor(Draft draft, CutChain cuts, DataflowHealth health) {
         this.draft = draft;
         this.cuts = cuts;
-        this.health = health; this.worklist = new DataflowWorklist(draft);
+        this.health = health;
+        this.worklist = new DataflowWorklist(draft);
     }
 
     public ViewBacklog backlog() {
@@ -57,7 +57,10 @@ private final DataflowWorklist worklist;
         Map<Long, DataflowHealth.ViewPosition> advances = new HashMap<>();
         List<ViewBacklog.Entry> entries = new ArrayList<>();
         long minLagMillis = Long.MAX_VALUE;
-        for (Dataflow dataflow : worklist.selectDataflows(health.listLaggingDataflows(cuts, MIN_REPORTED_LAG_MILLIS / 2))) { DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow); if (position == null || dataflow.state() != Dataflow.State.ACTIVE) {
+        for (Dataflow dataflow :
+                worklist.selectDataflows(health.listLaggingDataflows(cuts, MIN_REPORTED_LAG_MILLIS / 2))) {
+            DataflowHealth.ViewPosition position = health.findSlowestViewPartition(dataflow);
+            if (position == null || dataflow.state() != Dataflow.State.ACTIVE) {
                 continue;
             }
             DataflowHealth.ViewPosition previous = lastAdvances.getOrDefault(dataflow.id(), position);
@@ -81,12 +84,14 @@ private final DataflowWorklist worklist;
 
     private Map<Long, SqlError> collectFailures() {
         Map<Long, SqlError> failures = new LinkedHashMap<>();
-        for (long dataflowId : new TreeSet<>(health.listDataflowsWithFailures())) { Dataflow dataflow = draft.metadata().dataflows().get(dataflowId);
-SqlError failure = dataflow != null && dataflow.state() == Dataflow.State.ACTIVE
+        for (long dataflowId : new TreeSet<>(health.listDataflowsWithFailures())) {
+            Dataflow dataflow = draft.metadata().dataflows().get(dataflowId);
+            SqlError failure = dataflow != null && dataflow.state() == Dataflow.State.ACTIVE
                     ? DataflowHealth.findFailure(health.assessAll(dataflow))
                     : null;
             if (failure != null) {
-                failures.put(dataflowId,
+                failures.put(
+                        dataflowId,
                         failures.size() < MAX_DESCRIBED_FAILURE_COUNT
                                 ? failure
                                 : new SqlError(failure.sqlState(), "see lockstep.view_builds"));

@@ -1,8 +1,7 @@
 package io.lockstep.controller.leader.dataflow;
 
-import java.util.function.Supplier;
-import io.lockstep.controller.leader.Draft;
 import com.google.common.base.Suppliers;
+import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.leader.MetadataEditor;
 import io.lockstep.protocol.cluster.ClusterNode;
 import io.lockstep.protocol.cluster.Role;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Refuses the schema changes after which the catalog or the dataflows would not fit the smallest node. */
 final class CatalogLimits {
@@ -42,14 +41,15 @@ final class CatalogLimits {
 
     private final MetadataEditor metadata;
     /** The size when this leadership started. Another thread measures it, usually long before the first schema change. */
-private final Supplier<Size> initialSize;
+    private final Supplier<Size> initialSize;
 
-private Size recordedGrowth = new Size(0, 0);
+    private Size recordedGrowth = new Size(0, 0);
 
-CatalogLimits(Draft draft) { metadata = draft.metadata();
-Catalog initial = metadata.catalog();
-initialSize = Suppliers.memoize(() -> measureCatalog(initial));
-draft.loop().runBlocking(initialSize::get, _ -> {}, _ -> {});
+    CatalogLimits(Draft draft) {
+        metadata = draft.metadata();
+        Catalog initial = metadata.catalog();
+        initialSize = Suppliers.memoize(() -> measureCatalog(initial));
+        draft.loop().runBlocking(initialSize::get, _ -> {}, _ -> {});
     }
 
     /** Checks a successor of the current catalog. One that is already above a limit may always shrink. */

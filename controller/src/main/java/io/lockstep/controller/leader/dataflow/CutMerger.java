@@ -6,7 +6,6 @@ import io.lockstep.controller.leader.Draft;
 import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.MergedCuts;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,13 +26,14 @@ public final class CutMerger {
     private final Draft draft;
     private final CutChain committedCuts;
     private final DataflowHealth health;
-private final DataflowWorklist worklist;
+    private final DataflowWorklist worklist;
     private final ConditionTimer runningTimer;
 
     public CutMerger(Draft draft, CutChain committedCuts, DataflowHealth health) {
         this.draft = draft;
         this.committedCuts = committedCuts;
-        this.health = health; this.worklist = new DataflowWorklist(draft);
+        this.health = health;
+        this.worklist = new DataflowWorklist(draft);
         this.runningTimer = new ConditionTimer(draft);
     }
 
@@ -41,8 +41,10 @@ private final DataflowWorklist worklist;
         for (Dataflow dataflow :
                 worklist.selectDataflows(health.listLaggingDataflows(committedCuts, CONTINUATION_LAG_MILLIS))) {
             MergedCuts updated = dataflow.definition().isChangeFeed() ? MergedCuts.NONE : planSpans(dataflow);
-            if (!updated.spans().isEmpty()) { worklist.markUnsettled(dataflow); }
-if (!updated.equals(dataflow.mergedCuts())) {
+            if (!updated.spans().isEmpty()) {
+                worklist.markUnsettled(dataflow);
+            }
+            if (!updated.equals(dataflow.mergedCuts())) {
                 draft.metadata().putDataflow(dataflow.withMergedCuts(updated));
             }
         }

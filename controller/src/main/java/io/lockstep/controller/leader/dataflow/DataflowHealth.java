@@ -1,9 +1,9 @@
 package io.lockstep.controller.leader.dataflow;
 
-import io.lockstep.controller.state.CutChain;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.lockstep.controller.leader.NodeTracker;
+import io.lockstep.controller.state.CutChain;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaProgress;
 import io.lockstep.protocol.cluster.Role;
@@ -82,18 +82,24 @@ public final class DataflowHealth {
     }
 
     /** Returns the dataflows with a replica that has failed, is not initialized, or lags by more than {@link #TOLERATED_LAG_CUTS}. */
-Set<Long> listUnhealthyDataflows() { return nodes.listAbnormalDataflows(knownCut -> knownCut - TOLERATED_LAG_CUTS); }
+    Set<Long> listUnhealthyDataflows() {
+        return nodes.listAbnormalDataflows(knownCut -> knownCut - TOLERATED_LAG_CUTS);
+    }
 
-/** Like {@link #listUnhealthyDataflows}, for a lag of at least {@code lagMillis}. */
-Set<Long> listLaggingDataflows(CutChain cuts, long lagMillis) {
-return nodes.listAbnormalDataflows(knownCut -> {
- long minAppliedCut = knownCut;
- while (cuts.findCut(minAppliedCut - 1) != null && cuts.computeLagMillis(minAppliedCut - 1, knownCut) < lagMillis && knownCut - minAppliedCut < TOLERATED_LAG_CUTS) { minAppliedCut--; }
- return minAppliedCut;
-});
-}
+    /** Like {@link #listUnhealthyDataflows}, for a lag of at least {@code lagMillis}. */
+    Set<Long> listLaggingDataflows(CutChain cuts, long lagMillis) {
+        return nodes.listAbnormalDataflows(knownCut -> {
+            long minAppliedCut = knownCut;
+            while (cuts.findCut(minAppliedCut - 1) != null
+                    && cuts.computeLagMillis(minAppliedCut - 1, knownCut) < lagMillis
+                    && knownCut - minAppliedCut < TOLERATED_LAG_CUTS) {
+                minAppliedCut--;
+            }
+            return minAppliedCut;
+        });
+    }
 
-Set<Long> listDataflowsWithFailures() {
+    Set<Long> listDataflowsWithFailures() {
         return nodes.listDataflowsWithFailures();
     }
 

@@ -49,14 +49,18 @@ public final class DataflowPlacer {
         return id;
     }
 
-    void updateTargetLayouts() { updateLayouts(); balanceReadLoad(); }
+    void updateTargetLayouts() {
+        updateLayouts();
+        balanceReadLoad();
+    }
 
-/** Takes one step toward the target layout with an active dataflow, and returns whether further ones are needed. */
-boolean moveDataflow(Dataflow dataflow) {
-Dataflow moved = dataflow.withPlacement(planStep(dataflow, Role.PROJECTOR), planStep(dataflow, Role.VIEW));
-draft.metadata().putDataflow(moved);
-return DataflowHealth.ROLES.stream().anyMatch(role -> !moved.getNodeIds(role).equals(getLayout(role)));
-}
+    /** Takes one step toward the target layout with an active dataflow, and returns whether further ones are needed. */
+    boolean moveDataflow(Dataflow dataflow) {
+        Dataflow moved = dataflow.withPlacement(planStep(dataflow, Role.PROJECTOR), planStep(dataflow, Role.VIEW));
+        draft.metadata().putDataflow(moved);
+        return DataflowHealth.ROLES.stream()
+                .anyMatch(role -> !moved.getNodeIds(role).equals(getLayout(role)));
+    }
 
     private void updateLayouts() {
         ClusterMetadata metadata = draft.metadata().current();

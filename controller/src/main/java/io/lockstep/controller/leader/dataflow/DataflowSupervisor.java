@@ -41,7 +41,7 @@ public final class DataflowSupervisor {
     private final MissingDataflows missingDataflows;
     private final DataflowPlacer placer;
     private final DataflowHealth health;
-private final DataflowWorklist worklist;
+    private final DataflowWorklist worklist;
     private final ConditionTimer failedTimer;
     private final ConditionTimer downTimer;
     private final ConditionTimer uninitializedTimer;
@@ -54,7 +54,8 @@ private final DataflowWorklist worklist;
         this.rebuilds = new AutomaticRebuilds(draft, builds);
         this.missingDataflows = new MissingDataflows(draft, builds);
         this.placer = placer;
-        this.health = health; this.worklist = new DataflowWorklist(draft);
+        this.health = health;
+        this.worklist = new DataflowWorklist(draft);
         this.failedTimer = new ConditionTimer(draft);
         this.downTimer = new ConditionTimer(draft);
         this.uninitializedTimer = new ConditionTimer(draft);
@@ -63,11 +64,13 @@ private final DataflowWorklist worklist;
 
     public void superviseDataflows() {
         placer.updateTargetLayouts();
-List<Dataflow> selected = worklist.selectDataflows(health.listUnhealthyDataflows());
-for (Dataflow dataflow : selected) {
-if (dataflow.state() != Dataflow.State.ACTIVE || placer.moveDataflow(dataflow)) { worklist.markUnsettled(dataflow); }
-}
-listInState(selected, Dataflow.State.BUILDING).forEach(this::superviseHidden);
+        List<Dataflow> selected = worklist.selectDataflows(health.listUnhealthyDataflows());
+        for (Dataflow dataflow : selected) {
+            if (dataflow.state() != Dataflow.State.ACTIVE || placer.moveDataflow(dataflow)) {
+                worklist.markUnsettled(dataflow);
+            }
+        }
+        listInState(selected, Dataflow.State.BUILDING).forEach(this::superviseHidden);
         advanceBuilds();
         rebuilds.updateAttempts();
         boolean canRebuild =
@@ -87,11 +90,14 @@ listInState(selected, Dataflow.State.BUILDING).forEach(this::superviseHidden);
     }
 
     /** Returns the current versions of those {@code dataflows} that are now in {@code state}. */
-private List<Dataflow> listInState(List<Dataflow> dataflows, Dataflow.State state) {
-return dataflows.stream().map(dataflow -> metadata.dataflows().get(dataflow.id())).filter(current -> current != null && current.state() == state).toList();
-}
+    private List<Dataflow> listInState(List<Dataflow> dataflows, Dataflow.State state) {
+        return dataflows.stream()
+                .map(dataflow -> metadata.dataflows().get(dataflow.id()))
+                .filter(current -> current != null && current.state() == state)
+                .toList();
+    }
 
-private void superviseHidden(Dataflow dataflow) {
+    private void superviseHidden(Dataflow dataflow) {
         LedgerRecord.Build build = draft.ledger().list(LedgerRecord.Build.class).stream()
                 .filter(candidate -> candidate.dataflowIds().contains(dataflow.id()))
                 .findFirst()
@@ -110,8 +116,10 @@ private void superviseHidden(Dataflow dataflow) {
 
     private void superviseActive(Dataflow dataflow, boolean canRebuild) {
         List<Partition> partitions = health.assessAll(dataflow);
-        if (!partitions.stream().allMatch(partition -> partition.caughtUpCount() > 0)) { worklist.markUnsettled(dataflow); }
-// A failed replica can copy a sibling that is down, if that returns in time.
+        if (!partitions.stream().allMatch(partition -> partition.caughtUpCount() > 0)) {
+            worklist.markUnsettled(dataflow);
+        }
+        // A failed replica can copy a sibling that is down, if that returns in time.
         SqlError failure = findReportedFailure(
                 dataflow,
                 partitions.stream()

@@ -1,13 +1,14 @@
 package io.lockstep.controller.leader.dataflow;
 
-import java.util.TreeSet;
-import java.util.Set;
 import com.google.common.collect.Iterables;
+import io.lockstep.controller.leader.Draft;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.DataflowMap;
 import java.util.List;
-import io.lockstep.controller.leader.Draft;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
 /**
  * Selects the dataflows for one periodic step, so that its cost does not grow with those that are healthy. It selects
  * those that are new, that a heartbeat shows as abnormal, or that the previous step left unsettled, and the others in turns.
@@ -28,7 +29,10 @@ final class DataflowWorklist {
     List<Dataflow> selectDataflows(Set<Long> abnormalIds) {
         DataflowMap dataflows = draft.metadata().dataflows();
         List<Long> sweptIds = dataflows.listIdsAfter(lastSweptId, SWEPT_DATAFLOWS_PER_STEP);
-        lastSweptId = sweptIds.isEmpty() || dataflows.listIdsAfter(sweptIds.getLast(), 1).isEmpty() ? 0 : sweptIds.getLast();
+        lastSweptId = sweptIds.isEmpty()
+                        || dataflows.listIdsAfter(sweptIds.getLast(), 1).isEmpty()
+                ? 0
+                : sweptIds.getLast();
         List<Long> newIds = dataflows.listIdsAfter(greatestSeenId, Integer.MAX_VALUE);
         greatestSeenId = Iterables.getLast(newIds, greatestSeenId);
         Set<Long> ids = new TreeSet<>();
