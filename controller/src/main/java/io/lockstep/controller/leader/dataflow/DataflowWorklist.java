@@ -34,7 +34,7 @@ final class DataflowWorklist {
                 ? 0
                 : sweptIds.getLast();
         List<Long> newIds = dataflows.listIdsAfter(greatestSeenId, Integer.MAX_VALUE);
-        greatestSeenId = Iterables.getLast(newIds, greatestSeenId);
+        greatestSeenId = newIds.isEmpty() ? greatestSeenId : newIds.getLast();
         Set<Long> ids = new TreeSet<>();
         Iterables.addAll(ids, Iterables.concat(sweptIds, newIds, abnormalIds, unsettledIds));
         unsettledIds.clear();
