@@ -161,7 +161,7 @@ final class ProjectorWorker {
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
         var cache = new StateCache(store, resources.cacheBudget());
         var publisher = new StreamPublisher(rpc.endpoint());
-        var scheduler = new StageScheduler(loop, cache, publisher, resources.dirtyBudgetBytes());
+        var scheduler = new StageScheduler(loop, cluster, cache, publisher, resources.dirtyBudgetBytes());
         var writer = new StoreWriter(loop, store, failure -> {
             stopReplicas(failure);
             resources.onStoreFailure().accept(failure);

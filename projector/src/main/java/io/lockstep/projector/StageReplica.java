@@ -162,13 +162,13 @@ final class StageReplica implements OperatorResources {
     }
 
     @Override
-    public Operator openTable(Table table, int[] columns) {
-        return requireNonNull(tables).addSource(table, columns);
+    public Operator openTable(Table table, int[] usedColumns) {
+        return requireNonNull(tables).addSource(table, usedColumns);
     }
 
     @Override
-    public Operator openExchange(int producerStage, int columnCount) {
-        return context().addInput(new RowReceiver(context(), subscribeToStage(producerStage), columnCount));
+    public Operator openExchange(int producerStage) {
+        return context().addInput(new RowReceiver(context(), subscribeToStage(producerStage)));
     }
 
     @Override

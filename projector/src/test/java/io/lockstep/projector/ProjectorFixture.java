@@ -126,7 +126,8 @@ final class ProjectorFixture {
                         createPool("cuts"),
                         createPool("spilled_pages"),
                         createPool("scan_pages"),
-                        createPool("wide_scan_pages")));
+                        createPool("wide_scan_pages"),
+                        createPool("merged_changes")));
     }
 
     private MemoryPool createPool(String name) {

@@ -3,6 +3,7 @@ package io.lockstep.projector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.stream.StreamMessage;
 import io.lockstep.simulation.NetworkConditions;
@@ -11,6 +12,7 @@ import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.sql.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -66,6 +68,97 @@ class ProjectorHostTest {
                 fixture.assertViewsAreExact();
             }
         });
+    }
+
+    /** A view may resume in the middle of a cut after an upgrade. Other frames need a new compiler version. */
+    @Test
+    void framesEqualThoseOfTheLastRelease() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        var rowGenerator = new Simulation(1);
+        changeRandomRows(fixture, rowGenerator, 300, 600);
+        IntStream.range(1000, 19_000).forEach(id -> fixture.upsertRow("c", id * 7919L % 100_003, 9L, "1.5", null));
+        List<ViewModel> partitions = new ArrayList<>();
+        for (String query : Iterables.concat(QUERIES, List.of("SELECT id, sum(amount) FROM c GROUP BY id"))) {
+            partitions.addAll(fixture.createView(query, true, 1, 1).partitions());
+            partitions.addAll(fixture.createView(query, false, 2, 3).partitions());
+        }
+        for (int cut = 0; cut < 30; cut++) {
+            if (cut == 20) {
+                fixture.openMergedSpan();
+            }
+            changeRandomRows(fixture, rowGenerator, cut % 2 == 0 ? 12 : 300, 60);
+            fixture.publishCut();
+        }
+        fixture.closeMergedSpan();
+        fixture.assertViewsAreExact();
+
+        assertThat(partitions.stream().mapToLong(ViewModel::frameHash).reduce(0, (first, next) -> first * 31 + next))
+                .isEqualTo(182526560772660034L);
+    }
+
+    @Test
+    void idleViewsWakeForRareChangesUnderCrashesAndMessageFaults() {
+        SeedRunner.runSeeds(4, seed -> {
+            var fixture = new ProjectorFixture(seed, LARGE_MEMORY_BYTES);
+            RandomGenerator random = fixture.simulation.random();
+            changeRandomRows(fixture, 12, 20);
+            QUERIES.forEach(query ->
+                    fixture.createView(query, random.nextInt(4) == 0, random.nextInt(1, 4), random.nextInt(1, 4)));
+            for (int step = 0; step < 12; step++) {
+                int firstMergedCut = random.nextInt(200);
+                for (int cut = 0; cut < 60; cut++) {
+                    if (cut == firstMergedCut) {
+                        fixture.openMergedSpan();
+                    }
+                    changeRandomRows(fixture, 12, random.nextInt(20) / 19);
+                    fixture.publishCut();
+                    fixture.simulation.runFor(Duration.ofMillis(random.nextInt(8)));
+                    if (random.nextInt(15) == 0) {
+                        injectRandomFault(fixture);
+                    }
+                }
+                fixture.closeMergedSpan();
+                fixture.simulation.network().setConditions(NetworkConditions.HEALTHY);
+                fixture.assertViewsAreExact();
+            }
+        });
+    }
+
+    @Test
+    void idleViewsShareOneWatermark() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        IntStream.range(0, 50).forEach(_ -> fixture.createView(AGGREGATE, false, 1, 2));
+        publishEmptyCuts(fixture);
+        List<StreamMessage.Frames> messages = new ArrayList<>();
+        fixture.simulation.network().setInterceptor((_, _, message) -> {
+            if (message instanceof StreamMessage.Frames frames) {
+                messages.add(frames);
+            }
+            return message;
+        });
+        fixture.upsertRow("b", 1, null, null, "unused");
+        fixture.assertViewsAreExact();
+
+        assertThat(messages).singleElement().satisfies(message -> {
+            assertThat(message.frames()).isEmpty();
+            assertThat(message.progress().watermarks()).as("id and cut").hasSize(2);
+        });
+    }
+
+    @Test
+    void watermarkDoesNotSkipALostFrame() {
+        var fixture = new ProjectorFixture(1, LARGE_MEMORY_BYTES);
+        fixture.createView(AGGREGATE, false, 1, 1);
+        fixture.assertViewsAreExact();
+        fixture.simulation
+                .network()
+                .setInterceptor((_, _, message) -> message instanceof StreamMessage.Frames ? null : message);
+        fixture.upsertRow("a", 1, 1L, null, "x");
+        fixture.publishCut();
+        fixture.simulation.runFor(Duration.ofMillis(10));
+        fixture.simulation.network().setInterceptor((_, _, message) -> message);
+
+        fixture.assertViewsAreExact();
     }
 
     @Test
@@ -237,6 +330,13 @@ class ProjectorHostTest {
         return fixture;
     }
 
+    private static void publishEmptyCuts(ProjectorFixture fixture) {
+        for (int cut = 0; cut < 50; cut++) {
+            fixture.publishCut();
+            fixture.simulation.runFor(Duration.ofMillis(10));
+        }
+    }
+
     private static void eraseProjector(ProjectorFixture fixture, int nodeId) {
         fixture.simulation.node(nodeId).crash();
         fixture.simulation.node(nodeId).restoreStorage(SimulatedNode.StorageImage.EMPTY);
@@ -263,7 +363,12 @@ class ProjectorHostTest {
     }
 
     private static void changeRandomRows(ProjectorFixture fixture, int keyCount, int changeCount) {
-        Simulation simulation = fixture.simulation;
+        changeRandomRows(fixture, fixture.simulation, keyCount, changeCount);
+    }
+
+    /** Draws the rows from the random numbers of {@code simulation}. */
+    private static void changeRandomRows(
+            ProjectorFixture fixture, Simulation simulation, int keyCount, int changeCount) {
         for (int i = 0; i < changeCount; i++) {
             String table = simulation.drawElement(List.of("a", "a", "b", "c"));
             long id = simulation.random().nextInt(keyCount);

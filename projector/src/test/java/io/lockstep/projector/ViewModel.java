@@ -38,6 +38,7 @@ final class ViewModel implements StreamSubscriber.Listener {
     private final List<Map<ByteKey, byte[]>> lookups;
     private long appliedCut;
     private long changeCount;
+    private long frameHash;
 
     ViewModel(Dataflow dataflow, int viewPartition, StreamSubscriber subscriber) {
         DataflowDefinition definition = dataflow.definition();
@@ -53,6 +54,11 @@ final class ViewModel implements StreamSubscriber.Listener {
 
     long appliedCut() {
         return appliedCut;
+    }
+
+    /** Returns a hash of all frames with changes, and of their positions. */
+    long frameHash() {
+        return frameHash;
     }
 
     long changeCount() {
@@ -80,6 +86,10 @@ final class ViewModel implements StreamSubscriber.Listener {
                         .as("offset of a change in its frame")
                         .isLessThan(Frame.TARGET_PAYLOAD_BYTES + Long.BYTES);
                 applyChange(change);
+            }
+            assertThat(frame.firstCut()).isLessThanOrEqualTo(appliedCut + 1);
+            if (frame.payload().length > 0) {
+                frameHash = (frameHash * 31 + frame.cut()) * 31 + KeyCodec.hash(frame.payload());
             }
             appliedCut = frame.nextPosition().cut() - 1;
         }

@@ -37,6 +37,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
         WRITE_SETS(null),
         PROJECTOR_CUTS(Role.PROJECTOR),
         PROJECTOR_ENTRIES(Role.PROJECTOR),
+        PROJECTOR_MERGED_CHANGES(Role.PROJECTOR),
         PROJECTOR_SCAN_PAGES(Role.PROJECTOR),
         PROJECTOR_SPILLED_PAGES(Role.PROJECTOR),
         PROJECTOR_WIDE_SCAN_PAGES(Role.PROJECTOR),
@@ -124,7 +125,7 @@ public record MemoryPlan(long processBytes, List<Role> roles) {
                 case LARGE_ARRAYS, OPEN_TRANSACTIONS, WRITE_SETS -> heapBytes() / 5;
                 case PROJECTOR_CUTS -> getBudget(Role.PROJECTOR) / 4;
                 case PROJECTOR_SCAN_PAGES -> getBudget(Role.PROJECTOR) / 8;
-                case PROJECTOR_ENTRIES, PROJECTOR_SPILLED_PAGES, PROJECTOR_WIDE_SCAN_PAGES ->
+                case PROJECTOR_ENTRIES, PROJECTOR_MERGED_CHANGES, PROJECTOR_SPILLED_PAGES, PROJECTOR_WIDE_SCAN_PAGES ->
                     getBudget(Role.PROJECTOR) / 16;
                 case QUERY_SCAN_PAGES -> getBudget(Role.GATEWAY) / 4;
                 case QUERY_OPERATORS -> getBudget(Role.GATEWAY) / 2;

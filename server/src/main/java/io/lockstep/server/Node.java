@@ -151,7 +151,8 @@ public final class Node {
                         memory.createPool(MemoryPlan.Pool.PROJECTOR_CUTS),
                         memory.createPool(MemoryPlan.Pool.PROJECTOR_SPILLED_PAGES),
                         memory.createPool(MemoryPlan.Pool.PROJECTOR_SCAN_PAGES),
-                        memory.createPool(MemoryPlan.Pool.PROJECTOR_WIDE_SCAN_PAGES)));
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_WIDE_SCAN_PAGES),
+                        memory.createPool(MemoryPlan.Pool.PROJECTOR_MERGED_CHANGES)));
     }
 
     private LocalViews startViews(ClusterView cluster, StatusReporter reporter, ReplicaAdmission admission) {

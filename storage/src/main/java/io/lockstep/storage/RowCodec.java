@@ -112,6 +112,28 @@ public final class RowCodec {
         writeLowBytes(output, value, byteCount);
     }
 
+    /** Like {@link #writeValue} of {@code BigDecimal.valueOf(unscaledValue, scale)}, for a non-negative {@code scale}. */
+    public static void writeDecimal(ByteWriter output, long unscaledValue, int scale) {
+        int digitCount = 0;
+        for (long remaining = unscaledValue; remaining != 0 || digitCount <= scale; remaining /= 10) {
+            digitCount++;
+        }
+        int length = digitCount + (scale > 0 ? 1 : 0) + (unscaledValue < 0 ? 1 : 0);
+        output.writeByte(DECIMAL);
+        output.writeVarInt(length);
+        byte[] bytes = output.reserve(length);
+        bytes[output.size()] = '-';
+        output.setSize(output.size() + length);
+        int position = output.size();
+        long remaining = unscaledValue;
+        for (int digit = 0; digit < digitCount; digit++, remaining /= 10) {
+            if (digit == scale && scale > 0) {
+                bytes[--position] = '.';
+            }
+            bytes[--position] = (byte) ('0' + Math.abs(remaining % 10));
+        }
+    }
+
     /** Writes the {@code byteCount} least significant bytes of {@code value}, big-endian. */
     static void writeLowBytes(ByteWriter output, long value, int byteCount) {
         int end = output.size() + byteCount;

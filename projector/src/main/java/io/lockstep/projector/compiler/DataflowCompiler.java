@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.ConsolidateOperator;
 import io.lockstep.projector.operator.EncodedChange;
+import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.LookupEncoder;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.SpineEncoder;
@@ -20,7 +21,7 @@ import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.PackedRow;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,12 +29,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Compiles the spine and the lookups of an index, and routes their changes to the view partitions. */
 public final class DataflowCompiler {
     /** Rows together with the view partition that stores each. */
-    private record RoutedRows(Fragment rows, ToIntFunction<Object[]> viewPartition) {}
+    private record RoutedRows(Fragment rows, ToIntFunction<PackedRow> viewPartition) {}
 
     /** Creates an operator that passes changes of the view to {@code sink}. */
     private interface Encoder {
@@ -106,9 +106,14 @@ public final class DataflowCompiler {
 
     private Encoder encodeSpine() {
         Fragment input = plans.compileInputOf(layout.spine(), Lists.transform(layout.keys(), SortKey::column));
-        ToIntFunction<Object[]> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
-        return (resources, sink) ->
-                new SpineEncoder(resources.context(), input.createOperator(resources), layout, viewPartition, sink);
+        ToIntFunction<PackedRow> viewPartition = routeByColumn(layout.keys().isEmpty() ? 0 : getPartitionColumn());
+        return (resources, sink) -> new SpineEncoder(
+                resources.context(),
+                input.source().apply(resources),
+                input.bindAllToSource(layout.spine().expressions()),
+                layout.keys(),
+                viewPartition,
+                sink);
     }
 
     private Encoder encodeLookup(int index, RoutedRows routed) {
@@ -170,7 +175,7 @@ public final class DataflowCompiler {
                         new FragmentBuilder.JoinSide(builder.pairUpdates(rows, false), keyColumns),
                         new FragmentBuilder.JoinSide(references, keyColumns),
                         Expressions.TRUE);
-                yield new RoutedRows(joined, row -> ((Long) row[row.length - 1]).intValue());
+                yield new RoutedRows(joined, row -> (int) row.getLong(row.fieldCount() - 1));
             }
         };
     }
@@ -196,11 +201,7 @@ public final class DataflowCompiler {
             int shift = parent.referenceColumns().size() - layout.getLookupOffset(parentIndex);
             sourceColumns = Lists.transform(references, column -> column + shift);
         }
-        Fragment rows = builder.appendColumn(source.rows(), source.viewPartition());
-        List<Expression> pair = Stream.concat(sourceColumns.stream(), Stream.of(rows.columnCount() - 1))
-                .map(rows::getColumn)
-                .toList();
-        return builder.project(rows, pair);
+        return builder.appendPartition(source.rows(), sourceColumns, source.viewPartition());
     }
 
     /**
@@ -226,10 +227,10 @@ public final class DataflowCompiler {
         return layout.keys().getFirst().column();
     }
 
-    private ToIntFunction<Object[]> routeByColumn(int column) {
+    private ToIntFunction<PackedRow> routeByColumn(int column) {
         return viewPartitionCount == 1 || layout.keys().isEmpty()
                 ? _ -> 0
-                : row -> KeyCodec.partitionOfValue(row[column], viewPartitionCount);
+                : KeyEncoder.ofColumns(column).createPartitioner(viewPartitionCount);
     }
 
     private int getViewStagePartitionCount() {

@@ -3,6 +3,7 @@ package io.lockstep.projector.compiler;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.lockstep.projector.operator.JoinOperator;
+import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.MapOperator;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.Projection;
@@ -12,15 +13,15 @@ import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.operator.UpdatePairingOperator;
 import io.lockstep.projector.operator.aggregate.AggregateOperator;
 import io.lockstep.projector.stage.StageOutput;
-import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.PackedRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -28,6 +29,7 @@ import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Composes operators, and ends a stage with an exchange when the next operator needs its rows partitioned otherwise. */
 final class FragmentBuilder {
@@ -57,38 +59,40 @@ final class FragmentBuilder {
     }
 
     Fragment filter(Fragment input, Expression predicate) {
-        Evaluator evaluator = ExpressionCompiler.compile(predicate);
+        PackedExpression compiled = PackedExpression.compile(input.bindToSource(predicate));
         return new Fragment(
                 input.types(),
                 input.partitionColumns(),
-                resources -> MapOperator.createFilter(resources.context(), input.createOperator(resources), evaluator));
+                input.selection(),
+                resources -> MapOperator.createFilter(
+                        resources.context(), input.source().apply(resources), compiled));
     }
 
     Fragment project(Fragment input, List<Expression> expressions) {
         if (expressions.equals(input.getColumns())) {
             return input;
         }
-        List<Integer> partitionColumns = input.partitionColumns() == null
-                ? List.of(-1)
-                : input.partitionColumns().stream()
-                        .map(column -> expressions.indexOf(input.getColumn(column)))
-                        .toList();
-        Projection projection = Projection.compile(expressions);
+        List<SqlType> types = expressions.stream().map(Expression::type).toList();
+        List<Integer> partitionColumns = findPartitionColumns(input, expressions);
+        List<Expression> bound = input.bindAllToSource(expressions);
+        if (bound.stream().allMatch(FragmentBuilder::isFieldOrNull)) {
+            return new Fragment(types, partitionColumns, bound, input.source());
+        }
+        Projection projection = Projection.compile(bound);
         return new Fragment(
-                expressions.stream().map(Expression::type).toList(),
-                partitionColumns.contains(-1) ? null : partitionColumns,
-                resources ->
-                        MapOperator.createProjection(resources.context(), input.createOperator(resources), projection));
+                types,
+                partitionColumns,
+                resources -> MapOperator.createProjection(
+                        resources.context(), input.source().apply(resources), projection));
     }
 
-    Fragment appendColumn(Fragment input, ToIntFunction<Object[]> value) {
-        Projection projection =
-                Projection.compile(input.getColumns()).appendColumn((row, _) -> (long) value.applyAsInt(row));
+    /** Replaces each row by its {@code columns} and then its {@code partition}. */
+    Fragment appendPartition(Fragment input, List<Integer> columns, ToIntFunction<PackedRow> partition) {
         return new Fragment(
-                concatenate(input.types(), List.of(SqlType.INTEGER)),
-                input.partitionColumns(),
-                resources ->
-                        MapOperator.createProjection(resources.context(), input.createOperator(resources), projection));
+                concatenate(Lists.transform(columns, input.types()::get), List.of(SqlType.INTEGER)),
+                findPartitionColumns(input, Lists.transform(columns, input::getColumn)),
+                resources -> MapOperator.createPartitionAppender(
+                        resources.context(), input.createOperator(resources), Ints.toArray(columns), partition));
     }
 
     Fragment pairUpdates(Fragment input, boolean emitsInsertionFirst) {
@@ -139,14 +143,25 @@ final class FragmentBuilder {
         Fragment leftRows = partitionBy(left.rows(), leftColumns);
         Fragment rightRows = partitionBy(
                 right.rows(), keyIndexes.stream().map(right.keyColumns()::get).toList());
-        Evaluator predicate = residual.equals(Expressions.TRUE) ? null : ExpressionCompiler.compile(residual);
+        List<SqlType> types = concatenate(
+                leftRows.types().subList(0, left.columnCount()),
+                rightRows.types().subList(0, right.columnCount()));
+        List<Integer> outputColumns = Stream.concat(
+                        left.storedColumns().stream(),
+                        right.storedColumns().stream().map(column -> left.columnCount() + column))
+                .toList();
+        List<Expression> selection = Fragment.selectFields(
+                types,
+                IntStream.range(0, types.size()).map(outputColumns::indexOf).toArray());
+        PackedExpression predicate = residual.equals(Expressions.TRUE)
+                ? null
+                : PackedExpression.compile(Expressions.substituteColumns(residual, selection));
         return new Fragment(
-                concatenate(
-                        leftRows.types().subList(0, left.columnCount()),
-                        rightRows.types().subList(0, right.columnCount())),
+                types,
                 kind == Plan.JoinKind.FULL || leftColumns.stream().anyMatch(column -> column >= left.columnCount())
                         ? null
                         : leftColumns,
+                selection,
                 resources -> new JoinOperator(
                         resources.context(),
                         resources.state(),
@@ -169,6 +184,22 @@ final class FragmentBuilder {
         return stageIndex;
     }
 
+    /** Returns the positions of the partition columns of {@code input} in {@code expressions}, or null if one is missing. */
+    private static @Nullable List<Integer> findPartitionColumns(Fragment input, List<Expression> expressions) {
+        if (input.partitionColumns() == null) {
+            return null;
+        }
+        List<Integer> positions = input.partitionColumns().stream()
+                .map(column -> expressions.indexOf(input.getColumn(column)))
+                .toList();
+        return positions.contains(-1) ? null : positions;
+    }
+
+    private static boolean isFieldOrNull(Expression expression) {
+        return expression instanceof Expression.Column
+                || (expression instanceof Expression.Literal literal && literal.value() == null);
+    }
+
     /** Prefers the keys by which one side is partitioned already, which saves its exchange. */
     private static List<Integer> choosePartitionKeys(List<JoinSide> sides) {
         for (JoinSide side : sides) {
@@ -182,11 +213,7 @@ final class FragmentBuilder {
 
     private static JoinOperator.Input createJoinInput(JoinSide side, Operator operator, boolean isPreserved) {
         return new JoinOperator.Input(
-                operator,
-                Ints.toArray(side.keyColumns()),
-                side.columnCount(),
-                Ints.toArray(side.storedColumns()),
-                isPreserved);
+                operator, Ints.toArray(side.keyColumns()), Ints.toArray(side.storedColumns()), isPreserved);
     }
 
     /** Brings the rows that are equal in {@code columns} to one partition. */
@@ -202,20 +229,20 @@ final class FragmentBuilder {
         }
         int[] keyColumns = Ints.toArray(columns);
         int[] consumers = IntStream.range(0, partitionCount).toArray();
-        ToIntFunction<Object[]> destination = row -> getPartitionOf(KeyCodec.encodeColumns(row, keyColumns));
+        ToIntFunction<PackedRow> shard = KeyEncoder.ofColumns(keyColumns).createPartitioner(shardCount);
+        ToIntFunction<PackedRow> destination = row -> getPartitionOf(shard.applyAsInt(row));
         int stageIndex = finishStage(
-                input.factory(), partition -> StageOutput.Routing.ofRows(consumers, destination, partition));
-        return new Fragment(
-                input.types(), columns, resources -> resources.openExchange(stageIndex, input.columnCount()));
+                input::createOperator, partition -> StageOutput.Routing.ofRows(consumers, destination, partition));
+        return new Fragment(input.types(), columns, resources -> resources.openExchange(stageIndex));
     }
 
-    /** Routes through the shard of the key, so that a table is partitioned by its shard key without an exchange. */
-    private int getPartitionOf(byte[] key) {
-        return KeyCodec.partitionOf(key, shardCount) % partitionCount;
+    /** Rows are routed through the shard of their key, so that a table is partitioned by its shard key without an exchange. */
+    private int getPartitionOf(int shardId) {
+        return shardId % partitionCount;
     }
 
     private boolean ownsEmptyKey(OperatorResources resources) {
-        return resources.partition() == getPartitionOf(new byte[0]);
+        return resources.partition() == getPartitionOf(KeyCodec.partitionOf(new byte[0], shardCount));
     }
 
     private static List<SqlType> concatenate(List<SqlType> first, List<SqlType> second) {

@@ -15,10 +15,10 @@ public interface OperatorResources {
 
     StageState state();
 
-    /** Returns a source whose column i is the table's column {@code columns[i]}, or null if that is negative. */
-    Operator openTable(Table table, int[] columns);
+    /** Returns a source of the stored rows of {@code table}, in which only {@code usedColumns} may be read. */
+    Operator openTable(Table table, int[] usedColumns);
 
-    Operator openExchange(int producerStage, int columnCount);
+    Operator openExchange(int producerStage);
 
     /** Returns an operator that passes the view changes of {@code producerStage} to {@code sink}. */
     Operator openRelay(int producerStage, Consumer<EncodedChange> sink);

@@ -14,6 +14,7 @@ import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.SortKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -91,7 +92,10 @@ final class PlanCompiler {
         return new Fragment(
                 scan.types(),
                 shardKey < 0 ? null : List.of(shardKey),
-                resources -> resources.openTable(scan.table(), columns));
+                Fragment.selectFields(scan.types(), columns),
+                resources -> resources.openTable(
+                        scan.table(),
+                        Arrays.stream(columns).filter(column -> column >= 0).toArray()));
     }
 
     private Fragment compileValues(Plan.Values values) {

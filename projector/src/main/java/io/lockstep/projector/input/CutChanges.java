@@ -7,6 +7,7 @@ import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.runtime.memory.MemoryPool;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +21,9 @@ import org.slf4j.LoggerFactory;
 final class CutChanges {
     private static final Logger LOG = LoggerFactory.getLogger(CutChanges.class);
 
-    /** Decoded rows are several times larger than their entries, so an unusually large cut does not keep them all. */
-    private static final long MAX_DECODED_BYTES = 8 << 20;
+    /** Allows for the {@link ChangeList} of an entry with narrow rows. */
+    private static final int HEAP_BYTES_PER_ENTRY_BYTE = 2;
 
-    private static final int DECODED_SIZE_FACTOR = 5;
     private static final int OVERHEAD_BYTES = 256;
 
     /** An ordinary cut stays below this size, and is bounded by its reader's window instead of the pool. */
@@ -35,7 +35,7 @@ final class CutChanges {
     private static final int SPILLED_BYTES_PER_WINDOW_BYTE = 128;
 
     private final ShardInputs inputs;
-    private final Long2ObjectMap<List<RowChange>> changesByStorageId = new Long2ObjectOpenHashMap<>(4);
+    private final Long2ObjectMap<ChangeList> changesByStorageId = new Long2ObjectOpenHashMap<>(4);
     private final List<SpillFile.Page> spilledPages = new ArrayList<>();
     private final List<byte[]> unspilledPayloads = new ArrayList<>();
     private @Nullable SpillFile spillFile;
@@ -60,12 +60,10 @@ final class CutChanges {
     }
 
     void addEntry(byte[] payload) {
-        if (spillFile == null && tryReserve((long) payload.length * DECODED_SIZE_FACTOR)) {
+        if (spillFile == null && tryReserve((long) payload.length * HEAP_BYTES_PER_ENTRY_BYTE)) {
             RowChangeCursor cursor = new RowChangeCursor(payload);
             while (cursor.next()) {
-                changesByStorageId
-                        .computeIfAbsent(cursor.storageId(), _ -> new ArrayList<>())
-                        .add(new RowChange(cursor, heapBytes < MAX_DECODED_BYTES));
+                getOrCreateChanges(cursor.storageId()).add(cursor);
             }
             return;
         }
@@ -87,8 +85,13 @@ final class CutChanges {
     }
 
     /** Returns the changes that precede those of {@link #listSpilledPages}. */
-    List<RowChange> getChanges(long storageId) {
-        return changesByStorageId.getOrDefault(storageId, List.of());
+    ChangeList getChanges(long storageId) {
+        return changesByStorageId.getOrDefault(storageId, ChangeList.EMPTY);
+    }
+
+    /** Returns the tables that have changes, spilled ones included. */
+    LongSet getStorageIds() {
+        return changesByStorageId.keySet();
     }
 
     List<SpillFile.Page> listSpilledPages(long storageId) {
@@ -116,12 +119,24 @@ final class CutChanges {
         if (--userCount > 0) {
             return;
         }
+        changesByStorageId.values().forEach(inputs::recycleChangeList);
+        changesByStorageId.clear();
         if (reservedBytes > 0) {
             inputs.memory().cuts().release(reservedBytes);
         }
         if (spillFile != null) {
             inputs.loop().runInBackground(spillFile::delete, _ -> {}, e -> LOG.warn("Cannot delete a spilled cut", e));
         }
+    }
+
+    private ChangeList getOrCreateChanges(long storageId) {
+        ChangeList changes = changesByStorageId.get(storageId);
+        if (changes == null) {
+            changes = inputs.takeChangeList();
+            heapBytes += changes.getSizeBytes();
+            changesByStorageId.put(storageId, changes);
+        }
+        return changes;
     }
 
     private boolean tryReserve(long byteCount) {
@@ -158,6 +173,7 @@ final class CutChanges {
                         () -> file.appendEntries(payloads),
                         pages -> {
                             spilledPages.addAll(pages);
+                            pages.forEach(page -> getOrCreateChanges(page.storageId()));
                             onFinished.run();
                         },
                         failure -> {

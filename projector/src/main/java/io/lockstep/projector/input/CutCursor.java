@@ -21,6 +21,11 @@ final class CutCursor {
     /** Returns the changes of {@code cut}, or null if they have not all arrived. */
     @Nullable
     CutChanges readCut(long cut) {
+        return seek(cut).readCut(cut);
+    }
+
+    /** Makes a reader keep the cuts from {@code cut} on, and returns it. */
+    CutReader seek(long cut) {
         requestedCut = cut;
         CutReader current = inputs.findOrOpenReader(shards, cut);
         if (!current.equals(reader)) {
@@ -28,7 +33,7 @@ final class CutCursor {
             current.addConsumer(this);
             reader = current;
         }
-        return current.readCut(cut);
+        return current;
     }
 
     /** Lets the reader discard its cuts. The cursor stays usable. */

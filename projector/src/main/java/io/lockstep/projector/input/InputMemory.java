@@ -11,6 +11,12 @@ import io.lockstep.runtime.memory.MemoryPool;
  * @param spilledPages spilled changes that a stage is processing
  * @param scanPages the pages of initial scans
  * @param wideScanPages those among them that have wide rows
+ * @param mergedChanges the rows that lagging stages hold back within a span of merged cuts
  */
 public record InputMemory(
-        MemoryPool entries, MemoryPool cuts, MemoryPool spilledPages, MemoryPool scanPages, MemoryPool wideScanPages) {}
+        MemoryPool entries,
+        MemoryPool cuts,
+        MemoryPool spilledPages,
+        MemoryPool scanPages,
+        MemoryPool wideScanPages,
+        MemoryPool mergedChanges) {}

@@ -1,8 +1,11 @@
 package io.lockstep.projector.input;
 
+import io.lockstep.projector.operator.RecentChanges;
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.storage.ByteKey;
-import java.util.LinkedHashMap;
+import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.MemoryReservation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,54 +16,100 @@ final class MergedChanges {
     /** Replicas must combine the same changes, so this does not depend on a node's memory. */
     private static final long MAX_HELD_BYTES = 4 << 20;
 
+    /** Like the limit, it decides which changes are combined, and so is part of the stored format. */
+    private static final int CHANGE_OVERHEAD_BYTES = 200;
+
+    /** Beyond this size it waits for memory for the whole limit, which bounds the sum over all sources. */
+    private static final long MAX_UNRESERVED_BYTES = 64 << 10;
+
     private final StepContext context;
+    private final ShardInputs inputs;
     private final CutCursor cursor;
     private final TableChanges cutChanges;
-    private final long lastCut;
-    private final LinkedHashMap<ByteKey, RowChange> heldChanges = new LinkedHashMap<>();
 
+    /** A value is the length of each image, and then the images. */
+    private RecentChanges heldChanges = new RecentChanges();
+
+    private final ByteWriter earlierImage = new ByteWriter();
+    private final RowChange earlierChange = new RowChange();
+    private @Nullable Cancellable memoryRequest;
+    private @Nullable MemoryReservation memory;
     private long nextCut;
+    private long lastCut;
     private long heldBytes;
 
-    MergedChanges(StepContext context, CutCursor cursor, TableChanges cutChanges, long firstCut, long lastCut) {
+    MergedChanges(StepContext context, ShardInputs inputs, ShardSet shards, TableChanges cutChanges) {
         this.context = context;
-        this.cursor = cursor;
+        this.inputs = inputs;
+        this.cursor = new CutCursor(inputs, shards);
         this.cutChanges = cutChanges;
-        this.nextCut = firstCut;
-        this.lastCut = lastCut;
     }
 
-    /** Returns the next change, or null if the step must pause or {@link #isComplete}. */
-    @Nullable
-    RowChange poll() {
+    void selectCuts(long firstSelectedCut, long lastSelectedCut) {
+        nextCut = firstSelectedCut;
+        lastCut = lastSelectedCut;
+    }
+
+    /** Moves {@code change} to the next change, or returns false if the step must pause or {@link #isComplete}. */
+    boolean poll(RowChange change) {
         while (heldBytes <= MAX_HELD_BYTES && !hasReadAllCuts()) {
-            if (context.shouldYield() || !readNext()) {
-                return null;
+            if (context.shouldYield() || !hasMemory() || !readNext(change)) {
+                return false;
             }
         }
-        if (heldChanges.isEmpty()) {
-            return null;
+        if (heldChanges.size() == 0) {
+            return false;
         }
-        RowChange oldest = heldChanges.pollFirstEntry().getValue();
-        heldBytes -= oldest.estimateCopyBytes();
-        return oldest;
+        heldChanges.removeOldest();
+        readRemovedChange(change);
+        return true;
     }
 
     boolean isComplete() {
-        return hasReadAllCuts() && heldChanges.isEmpty();
+        return hasReadAllCuts() && heldChanges.size() == 0;
+    }
+
+    /** Frees all memory, until the next {@link #selectCuts}. */
+    void release() {
+        cursor.release();
+        heldChanges = new RecentChanges();
+        if (memoryRequest != null) {
+            memoryRequest.cancel();
+            memoryRequest = null;
+        }
+        if (memory != null) {
+            memory.release();
+            memory = null;
+        }
     }
 
     private boolean hasReadAllCuts() {
         return nextCut > lastCut && !cutChanges.hasNext();
     }
 
-    private boolean readNext() {
+    /** A holder of this memory may wait for a spilled page, so a source never waits for it while it holds such a page. */
+    private boolean hasMemory() {
+        if (memory != null || (heldBytes <= MAX_UNRESERVED_BYTES && !cutChanges.hasSpilledPages())) {
+            return true;
+        }
+        if (memoryRequest == null) {
+            memoryRequest = inputs.memory()
+                    .mergedChanges()
+                    .reserveWhenAvailable(MAX_HELD_BYTES, inputs.loop(), granted -> {
+                        memory = granted;
+                        inputs.notifyProgress();
+                    });
+        }
+        return false;
+    }
+
+    private boolean readNext(RowChange change) {
         if (cutChanges.hasNext()) {
-            RowChange change = cutChanges.poll();
-            if (change != null) {
-                hold(change);
+            boolean isAvailable = cutChanges.poll(change);
+            if (isAvailable) {
+                holdChange(change);
             }
-            return change != null;
+            return isAvailable;
         }
         cutChanges.close();
         CutChanges changes = cursor.readCut(nextCut);
@@ -71,11 +120,42 @@ final class MergedChanges {
         return changes != null;
     }
 
-    private void hold(RowChange change) {
-        ByteKey key = change.copyKey();
-        RowChange earlier = heldChanges.remove(key);
-        RowChange combined = RowChange.combine(earlier == null ? change : earlier, change);
-        heldBytes += combined.estimateCopyBytes() - (earlier == null ? 0 : earlier.estimateCopyBytes());
-        heldChanges.put(key, combined);
+    private void holdChange(RowChange change) {
+        RowChange first = change;
+        if (heldChanges.remove(change.bytes, change.keyOffset, change.keyLength)) {
+            // Adding an entry may overwrite the removed one.
+            readRemovedChange(earlierChange);
+            earlierImage.writeBytes(
+                    earlierChange.bytes, earlierChange.beforeOffset, Math.max(0, earlierChange.beforeLength));
+            earlierChange.bytes = earlierImage.array();
+            earlierChange.beforeOffset = 0;
+            first = earlierChange;
+        }
+        ByteWriter value = heldChanges.add(change.bytes, change.keyOffset, change.keyLength);
+        value.writeInt(first.beforeLength);
+        value.writeInt(change.afterLength);
+        value.reserve(Math.max(0, first.beforeLength) + Math.max(0, change.afterLength));
+        value.writeBytes(first.bytes, first.beforeOffset, Math.max(0, first.beforeLength));
+        value.writeBytes(change.bytes, change.afterOffset, Math.max(0, change.afterLength));
+        heldChanges.finishEntry();
+        heldBytes += computeHeldBytes(change.keyLength, first.beforeLength, change.afterLength);
+        earlierImage.resetAndTrim();
+        earlierChange.clear();
+    }
+
+    private void readRemovedChange(RowChange target) {
+        ByteReader value = new ByteReader(heldChanges.array(), heldChanges.valueOffset(), heldChanges.valueLength());
+        target.bytes = heldChanges.array();
+        target.keyOffset = heldChanges.keyOffset();
+        target.keyLength = heldChanges.keyLength();
+        target.beforeLength = value.readInt();
+        target.afterLength = value.readInt();
+        target.beforeOffset = value.skip(Math.max(0, target.beforeLength));
+        target.afterOffset = value.position();
+        heldBytes -= computeHeldBytes(target.keyLength, target.beforeLength, target.afterLength);
+    }
+
+    private static long computeHeldBytes(int keyLength, int beforeLength, int afterLength) {
+        return CHANGE_OVERHEAD_BYTES + 2L * keyLength + Math.max(0, beforeLength) + Math.max(0, afterLength);
     }
 }

@@ -9,6 +9,7 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.memory.LargeArrays;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One event loop's access to the shards. All stages that keep up on the same shards share one {@link CutReader}, so each log
- * entry is received and decoded once.
+ * entry is received and parsed once.
  */
 public final class ShardInputs {
     private static final Logger LOG = LoggerFactory.getLogger(ShardInputs.class);
@@ -28,6 +29,9 @@ public final class ShardInputs {
     /** Further readers get smaller windows. */
     private static final int FULL_WINDOW_READER_COUNT = 4;
 
+    private static final int MAX_FREE_LIST_COUNT = 16;
+    private static final int MAX_FREE_LIST_BYTES = 32 << 10;
+
     private final NodeRuntime runtime;
     private final int lane;
     private final InputMemory memory;
@@ -38,6 +42,7 @@ public final class ShardInputs {
     private final ShardScanner scanner;
     private final ControllerClient controller;
     private final List<CutReader> readers = new ArrayList<>();
+    private final ArrayDeque<ChangeList> freeChangeLists = new ArrayDeque<>();
     private long spillFileCount;
 
     /** Runs {@code onProgress} whenever an input that was unavailable may have arrived. */
@@ -82,6 +87,17 @@ public final class ShardInputs {
 
     EventLoop loop() {
         return runtime.loop(lane);
+    }
+
+    ChangeList takeChangeList() {
+        return freeChangeLists.isEmpty() ? new ChangeList() : freeChangeLists.pop();
+    }
+
+    void recycleChangeList(ChangeList list) {
+        if (freeChangeLists.size() < MAX_FREE_LIST_COUNT && list.getSizeBytes() <= MAX_FREE_LIST_BYTES) {
+            list.clear();
+            freeChangeLists.push(list);
+        }
     }
 
     SpillFile createSpillFile() {

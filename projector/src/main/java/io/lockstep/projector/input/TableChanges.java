@@ -10,19 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over the changes of one table in one cut after another, with at most one spilled page in memory. */
 final class TableChanges {
-    /** The page, and the rows that are decoded from it. */
+    /** The page, and the rows that operators copy from it. */
     private static final int COPIES_PER_PAGE = 2;
 
     private final ShardInputs inputs;
     private final long storageId;
     private @Nullable CutChanges cut;
-    private List<RowChange> changes = List.of();
+
+    /** The changes that the cut has in memory, or later those of the current page. */
+    private ChangeList changes = ChangeList.EMPTY;
+
     private List<SpillFile.Page> pages = List.of();
     private int changeIndex;
     private int pageIndex;
-
-    /** At the next change of the current page, or null if there is none. */
-    private @Nullable RowChangeCursor pageCursor;
 
     private @Nullable MemoryReservation pageMemory;
     private @Nullable Cancellable pageRequest;
@@ -31,6 +31,14 @@ final class TableChanges {
     TableChanges(ShardInputs inputs, long storageId) {
         this.inputs = inputs;
         this.storageId = storageId;
+    }
+
+    long storageId() {
+        return storageId;
+    }
+
+    boolean hasSpilledPages() {
+        return !pages.isEmpty();
     }
 
     void open(CutChanges newCut) {
@@ -45,13 +53,17 @@ final class TableChanges {
     }
 
     boolean hasNext() {
-        return changeIndex < changes.size() || pageCursor != null || pageIndex < pages.size();
+        return changeIndex < changes.size() || pageIndex < pages.size();
     }
 
-    /** Requires {@link #hasNext}. Returns null until the next change has been read, which notifies the inputs. */
-    @Nullable
-    RowChange poll() {
-        return changeIndex < changes.size() ? changes.get(changeIndex++) : pollSpilled();
+    /** Requires {@link #hasNext}. Returns false until the next change has been read, which notifies the inputs. */
+    boolean poll(RowChange change) {
+        if (changeIndex == changes.size()) {
+            requestPage();
+            return false;
+        }
+        changes.readChange(changeIndex++, change);
+        return true;
     }
 
     /** Frees the cut, and the memory of the last change. */
@@ -61,21 +73,14 @@ final class TableChanges {
         }
         cut.release();
         cut = null;
-        changes = List.of();
         pages = List.of();
-        changeIndex = 0;
         pageIndex = 0;
         releasePage();
     }
 
-    private @Nullable RowChange pollSpilled() {
+    private void requestPage() {
         if (readFailure != null) {
             throw new InputUnavailableException("cannot read a spilled cut: " + readFailure);
-        }
-        if (pageCursor != null) {
-            RowChange change = new RowChange(pageCursor, false);
-            pageCursor = pageCursor.next() ? pageCursor : null;
-            return change;
         }
         if (pageRequest == null) {
             releasePage();
@@ -85,7 +90,6 @@ final class TableChanges {
                     .reserveWhenAvailable(
                             (long) COPIES_PER_PAGE * page.length(), inputs.loop(), memory -> readPage(page, memory));
         }
-        return null;
     }
 
     private void readPage(SpillFile.Page page, MemoryReservation memory) {
@@ -98,8 +102,10 @@ final class TableChanges {
                             if (memory.equals(pageMemory)) {
                                 pageRequest = null;
                                 pageIndex++;
-                                pageCursor = RowChangeCursor.ofChanges(bytes);
-                                pageCursor.next();
+                                changes = new ChangeList();
+                                for (var cursor = RowChangeCursor.ofChanges(bytes); cursor.next(); ) {
+                                    changes.add(cursor);
+                                }
                                 inputs.notifyProgress();
                             }
                         },
@@ -120,6 +126,7 @@ final class TableChanges {
         }
         pageRequest = null;
         pageMemory = null;
-        pageCursor = null;
+        changes = ChangeList.EMPTY;
+        changeIndex = 0;
     }
 }

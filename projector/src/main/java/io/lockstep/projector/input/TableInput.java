@@ -2,12 +2,15 @@ package io.lockstep.projector.input;
 
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
+import io.lockstep.projector.stage.ProgressSource;
 import io.lockstep.projector.stage.StageInput;
 import io.lockstep.protocol.cluster.Cut;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.sql.catalog.Table;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds all table sources of one stage. */
@@ -28,15 +31,16 @@ public final class TableInput implements StageInput {
         cursor = new CutCursor(inputs, shards);
     }
 
-    /** Returns a source whose column i is the table's column {@code columns[i]}, or null if that is negative. */
-    public Operator addSource(Table table, int[] columns) {
+    /** Returns a source of the stored rows of {@code table}, in which only {@code usedColumns} may be read. */
+    public Operator addSource(Table table, int[] usedColumns) {
+        var changes = new TableChanges(inputs, table.storageId());
         sources.add(new TableSource(
                 context,
                 table,
-                columns,
+                usedColumns,
                 new InitialScan(inputs, shards, startCut, table.storageId()),
-                new TableChanges(inputs, table.storageId()),
-                new CutCursor(inputs, shards)));
+                changes,
+                new MergedChanges(context, inputs, shards, changes)));
         return sources.getLast();
     }
 
@@ -76,6 +80,28 @@ public final class TableInput implements StageInput {
             isChanged |= source.selectChanges(changes);
         }
         return isChanged ? Readiness.CHANGED : Readiness.UNCHANGED;
+    }
+
+    @Override
+    public boolean collectSources(Set<ProgressSource> progressSources, LongSet storageIds) {
+        for (TableSource source : sources) {
+            progressSources.add(new ShardSource(inputs, shards));
+            storageIds.add(source.storageId());
+        }
+        return true;
+    }
+
+    @Override
+    public void suspend() {
+        sources.forEach(TableSource::releaseChanges);
+        cursor.release();
+    }
+
+    @Override
+    public void resume(long nextCut) {
+        if (!sources.isEmpty()) {
+            cursor.seek(nextCut);
+        }
     }
 
     @Override

@@ -4,45 +4,53 @@ import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.sql.catalog.Table;
-import io.lockstep.storage.RowCodec;
+import io.lockstep.storage.PackedRow;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
-/** The changes of some columns of a table. An update that changes none of them is skipped. */
+/** The changes of a table, as its stored rows, in place. An update that changes none of the used columns is skipped. */
 final class TableSource extends Operator {
+    private static final ByteReader NO_PAGE = new ByteReader(new byte[0]);
+
     private final StepContext context;
-    private final Table table;
-    private final int[] columns;
+    private final int[] usedColumns;
+
+    /** The values, up to the last used column, for the rows that were written before a column was added. */
+    private final PackedRow missingValues;
+
     private final InitialScan scan;
     private final TableChanges changes;
-    private final CutCursor mergeCursor;
-    private final boolean[] isColumnUsed;
-    private final Object[] scannedRow;
-    private ByteReader page = new ByteReader(new byte[0]);
-
-    private @Nullable MergedChanges mergedChanges;
-    private Object @Nullable [] pendingInsertion;
+    private final MergedChanges mergedChanges;
+    private final RowChange change = new RowChange();
+    private final PackedRow before = new PackedRow();
+    private final PackedRow after = new PackedRow();
+    private ByteReader page = NO_PAGE;
+    private boolean isMerging;
+    private boolean isInsertionPending;
 
     TableSource(
             StepContext context,
             Table table,
-            int[] columns,
+            int[] usedColumns,
             InitialScan scan,
             TableChanges changes,
-            CutCursor mergeCursor) {
+            MergedChanges mergedChanges) {
         this.context = context;
-        this.table = table;
-        this.columns = columns;
+        this.usedColumns = usedColumns;
         this.scan = scan;
         this.changes = changes;
-        this.mergeCursor = mergeCursor;
-        scannedRow = new Object[table.columns().size()];
-        isColumnUsed = new boolean[scannedRow.length];
-        Arrays.stream(columns).filter(column -> column >= 0).forEach(column -> isColumnUsed[column] = true);
+        this.mergedChanges = mergedChanges;
+        missingValues = PackedRow.of(table.columns().stream()
+                .limit(Arrays.stream(usedColumns).max().orElse(-1) + 1L)
+                .map(column -> column.missingValue())
+                .toArray());
     }
 
     InitialScan scan() {
         return scan;
+    }
+
+    long storageId() {
+        return changes.storageId();
     }
 
     /** Selects the input of the next step, and returns whether there is any. */
@@ -54,54 +62,78 @@ final class TableSource extends Operator {
     /** Selects a span of cuts as the input. It may exceed memory, so each source reads it by itself. */
     void selectMergedChanges(long firstCut, long lastCut) {
         changes.close();
-        mergedChanges = new MergedChanges(context, mergeCursor, changes, firstCut, lastCut);
+        mergedChanges.selectCuts(firstCut, lastCut);
+        isMerging = true;
+    }
+
+    /** Reverses {@link #selectChanges}. */
+    void releaseChanges() {
+        changes.close();
     }
 
     void close() {
         scan.close();
         changes.close();
-        mergeCursor.release();
+        mergedChanges.release();
     }
 
     @Override
     public PollResult poll() {
         PollResult result = context.isInitialStep() ? pollScan() : pollChanges();
-        return result == PollResult.CHANGE ? result : pause(result);
+        if (result == PollResult.CHANGE) {
+            return result;
+        }
+        change.clear();
+        before.clear();
+        after.clear();
+        return pause(result);
     }
 
     private PollResult pollChanges() {
-        if (pendingInsertion != null) {
-            Object[] row = pendingInsertion;
-            pendingInsertion = null;
-            return emit(row, 1);
+        if (isInsertionPending) {
+            isInsertionPending = false;
+            return emit(after, 1);
         }
-        while (mergedChanges == null ? changes.hasNext() : !mergedChanges.isComplete()) {
-            RowChange change = context.shouldYield() ? null : pollRowChange();
-            if (change == null) {
-                return mergedChanges != null && mergedChanges.isComplete() ? endStep() : PollResult.PENDING;
+        while (isMerging ? !mergedChanges.isComplete() : changes.hasNext()) {
+            if (context.shouldYield() || !(isMerging ? mergedChanges.poll(change) : changes.poll(change))) {
+                return isMerging && mergedChanges.isComplete() ? endStep() : PollResult.PENDING;
             }
-            context.countBytes(change.getImageBytes());
-            Object[] before = selectImageColumns(change.getBefore(isColumnUsed));
-            Object[] after = selectImageColumns(change.getAfter(isColumnUsed));
-            if (before == null && after != null) {
+            boolean hasBefore = wrapImage(before, change.beforeOffset, change.beforeLength);
+            boolean hasAfter = wrapImage(after, change.afterOffset, change.afterLength);
+            if (hasAfter && !hasBefore) {
                 return emit(after, 1);
             }
-            if (before != null && !Arrays.deepEquals(before, after)) {
-                pendingInsertion = after;
+            if (hasBefore && (!hasAfter || changesUsedColumn())) {
+                isInsertionPending = hasAfter;
                 return emit(before, -1);
             }
         }
         return endStep();
     }
 
-    private @Nullable RowChange pollRowChange() {
-        return mergedChanges == null ? changes.poll() : mergedChanges.poll();
+    private boolean wrapImage(PackedRow image, int offset, int length) {
+        if (length != RowChange.ABSENT) {
+            context.countBytes(length);
+            image.wrap(change.bytes, offset, length, missingValues);
+        }
+        return length != RowChange.ABSENT;
+    }
+
+    private boolean changesUsedColumn() {
+        for (int column : usedColumns) {
+            if (!before.isFieldIdentical(column, after, column)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private PollResult endStep() {
         changes.close();
-        mergedChanges = null;
-        mergeCursor.release();
+        if (isMerging) {
+            isMerging = false;
+            mergedChanges.release();
+        }
         return PollResult.END;
     }
 
@@ -109,8 +141,7 @@ final class TableSource extends Operator {
         while (!page.hasRemaining()) {
             byte[] packedRows = scan.pollPage();
             if (packedRows == null) {
-                page = new ByteReader(new byte[0]);
-                Arrays.fill(scannedRow, null);
+                page = NO_PAGE;
                 return scan.isComplete() ? PollResult.END : PollResult.PENDING;
             }
             page = new ByteReader(packedRows);
@@ -120,24 +151,6 @@ final class TableSource extends Operator {
         }
         int length = page.readVarInt();
         context.countBytes(length);
-        int fieldCount = RowCodec.decodeInto(page.array(), page.skip(length), length, isColumnUsed, scannedRow);
-        return emit(selectColumns(scannedRow, fieldCount), 1);
-    }
-
-    private Object @Nullable [] selectImageColumns(Object @Nullable [] image) {
-        return image == null ? null : selectColumns(image, image.length);
-    }
-
-    private Object[] selectColumns(Object[] storedRow, int fieldCount) {
-        Object[] row = new Object[columns.length];
-        for (int i = 0; i < columns.length; i++) {
-            int column = columns[i];
-            if (column >= 0) {
-                row[i] = column < fieldCount
-                        ? storedRow[column]
-                        : table.columns().get(column).missingValue();
-            }
-        }
-        return row;
+        return emit(after.wrap(page.array(), page.skip(length), length, missingValues), 1);
     }
 }

@@ -1,6 +1,5 @@
 package io.lockstep.projector.operator;
 
-import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.protocol.stream.ChangeReader;
@@ -10,12 +9,13 @@ import java.util.function.Function;
 
 /** Replaces the changes of each step by their net effect: first the retractions, then the insertions. */
 public final class ConsolidateOperator extends Operator {
-    private static final byte[] RETRACTIONS_KEY = {0};
-    private static final byte[] INSERTIONS_KEY = {1};
-
     private final StepContext context;
     private final Operator input;
-    private final MultisetTable netChanges;
+
+    /** The retractions have the key 0, and the insertions 1. */
+    private final SortedMultiset netChanges;
+
+    private final ByteWriter key = new ByteWriter();
     private final Consumer<EncodedChange> sink;
     private final EncodedChange output = new EncodedChange();
     private final ByteWriter buffer = new ByteWriter();
@@ -30,25 +30,25 @@ public final class ConsolidateOperator extends Operator {
         this.context = context;
         this.sink = sink;
         input = inputFactory.apply(this::addChange);
-        netChanges = new MultisetTable(state);
+        netChanges = new SortedMultiset(state);
     }
 
     @Override
     public PollResult poll() {
         isInputComplete = isInputComplete || input.poll() == PollResult.END;
         while (isInputComplete && !context.shouldYield()) {
-            int sign = getChanges(-1).totalWeight() > 0 ? -1 : 1;
-            SortedMultiset.Cursor first = getChanges(sign).findFirst();
-            if (first == null) {
+            int sign = selectChanges(-1).getTotalWeight() > 0 ? -1 : 1;
+            if (!selectChanges(sign).seekFirst()) {
                 isInputComplete = false;
                 return PollResult.END;
             }
-            byte[] row = first.element();
-            long copyCount = first.weight();
-            getChanges(sign).add(row, -copyCount);
-            ChangeReader reader = new ChangeReader(row);
+            long copyCount = netChanges.getWeight();
+            netChanges.copyElement(buffer);
+            netChanges.add(buffer, -copyCount);
+            ChangeReader reader = new ChangeReader(buffer.array());
             reader.next();
             output.readFrom(reader);
+            buffer.resetAndTrim();
             output.setWeight(sign * copyCount);
             sink.accept(output);
             output.trim();
@@ -62,17 +62,20 @@ public final class ConsolidateOperator extends Operator {
 
         change.writeTo(buffer, true);
         change.setWeight(weight);
-        byte[] row = buffer.takeBytes();
-        long cancelledCount = Math.min(Math.abs(weight), getChanges(-weight).getWeight(row));
+        long cancelledCount =
+                Math.min(Math.abs(weight), selectChanges(-weight).findWeight(buffer.array(), buffer.size()));
         if (cancelledCount > 0) {
-            getChanges(-weight).add(row, -cancelledCount);
+            selectChanges(-weight).add(buffer, -cancelledCount);
         }
         if (Math.abs(weight) > cancelledCount) {
-            getChanges(weight).add(row, Math.abs(weight) - cancelledCount);
+            selectChanges(weight).add(buffer, Math.abs(weight) - cancelledCount);
         }
+        buffer.resetAndTrim();
     }
 
-    private SortedMultiset getChanges(long sign) {
-        return netChanges.get(sign < 0 ? RETRACTIONS_KEY : INSERTIONS_KEY);
+    private SortedMultiset selectChanges(long sign) {
+        key.reset();
+        key.writeBoolean(sign > 0);
+        return netChanges.select(key);
     }
 }

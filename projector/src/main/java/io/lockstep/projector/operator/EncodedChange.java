@@ -26,12 +26,17 @@ public final class EncodedChange {
 
     /** Starts the next change, with an empty key and value. */
     public void reset(int newViewPartition, int newChannel, long newWeight) {
+        resetKeepingValue(newViewPartition, newChannel, newWeight);
+        value.reset();
+    }
+
+    /** Like {@link #reset}, for a change whose value has been written first. */
+    void resetKeepingValue(int newViewPartition, int newChannel, long newWeight) {
         viewPartition = newViewPartition;
         channel = Objects.checkIndex(newChannel, 1 << CHANNEL_BITS);
         weight = newWeight;
         sharedPayload = null;
         key.reset();
-        value.reset();
     }
 
     public ByteWriter key() {

@@ -1,198 +1,203 @@
 package io.lockstep.projector.operator;
 
-import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlException;
-import io.lockstep.sql.expression.Evaluator;
-import io.lockstep.sql.function.EvaluationContext;
-import io.lockstep.sql.type.Values;
-import io.lockstep.storage.KeyCodec;
+import io.lockstep.sql.packed.PackedExpression;
+import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.RowCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An inner or outer equi-join with a residual predicate. It stores both inputs by join key. A step applies the right
- * changes and then the left ones, each against the current state of the other side.
+ * changes and then the left ones, each against the current state of the other side. An output row is a stored row of the
+ * left side followed by one of the right side.
  */
-public final class JoinOperator extends BufferingOperator {
+public final class JoinOperator extends Operator {
     /**
      * One input.
      *
-     * @param columnCount how many leading columns appear in the output; computed keys may follow them
-     * @param storedColumns the output columns that are used; the matches of a key are clustered by them, in order
+     * @param storedColumns the columns that appear in the output; the matches of a key are clustered by them, in order
      * @param isPreserved whether rows without a match appear null-extended
      */
-    public record Input(
-            Operator operator, int[] keyColumns, int columnCount, int[] storedColumns, boolean isPreserved) {}
+    public record Input(Operator operator, int[] keyColumns, int[] storedColumns, boolean isPreserved) {}
 
     /** {@code matchCounts} is used only for a preserved input with a residual, where the count differs by row. */
-    private record Side(Input input, MultisetTable rows, MultisetTable matchCounts, int outputOffset) {}
+    private record Side(Input input, KeyEncoder keyEncoder, SortedMultiset rows, SortedMultiset matchCounts) {
+        Side(Input input, StageState state) {
+            this(input, KeyEncoder.ofColumns(input.keyColumns()), new SortedMultiset(state), new SortedMultiset(state));
+        }
+    }
+
+    /** What the next poll does. */
+    private enum Phase {
+        READ_INPUT,
+        /** Joins the input's change with the current stored row of the other side. */
+        JOIN_CANDIDATE,
+        /** Emits the joined row, after a change of the candidate's null extension. */
+        EMIT_MATCH,
+        STORE_INPUT
+    }
 
     private final StepContext context;
     private final Side left;
     private final Side right;
     private final @Nullable RowEvaluation<Boolean> residual;
-    private final int columnCount;
     private final ByteWriter buffer = new ByteWriter();
+    private final RowBuffer output = new RowBuffer();
     private boolean isRightComplete;
-    private @Nullable Probe probe;
+    private Phase phase = Phase.READ_INPUT;
+    private long matchCount;
 
-    public JoinOperator(StepContext context, StageState state, Input left, Input right, @Nullable Evaluator residual) {
+    public JoinOperator(
+            StepContext context, StageState state, Input left, Input right, @Nullable PackedExpression residual) {
         this.context = context;
-        this.left = new Side(left, new MultisetTable(state), new MultisetTable(state), 0);
-        this.right = new Side(right, new MultisetTable(state), new MultisetTable(state), left.columnCount());
-        this.residual = residual == null
-                ? null
-                : new RowEvaluation<>(context, joined -> residual.test(joined, EvaluationContext.EMPTY));
-        this.columnCount = left.columnCount() + right.columnCount();
+        this.left = new Side(left, state);
+        this.right = new Side(right, state);
+        this.residual = residual == null ? null : new RowEvaluation<>(context, residual::test);
     }
 
     @Override
-    protected PollResult advance() {
-        if (probe != null) {
-            if (context.shouldYield()) {
-                return PollResult.PENDING;
-            }
-            if (!probe.joinNextCandidate()) {
-                probe.finish();
-                probe = null;
-            }
-            return residual != null && residual.isPending() ? PollResult.PENDING : PollResult.CHANGE;
-        }
-        Side side = isRightComplete ? left : right;
-        Operator input = side.input().operator();
-        PollResult result = input.poll();
-        if (result == PollResult.CHANGE) {
-            startProbe(side, isRightComplete ? right : left, input.row(), input.weight());
-        } else if (result == PollResult.END) {
-            isRightComplete = !isRightComplete;
-            return isRightComplete ? PollResult.CHANGE : PollResult.END;
-        }
+    public PollResult poll() {
+        PollResult result;
+        do {
+            Side side = isRightComplete ? left : right;
+            Side other = isRightComplete ? right : left;
+            result = switch (phase) {
+                case READ_INPUT -> readInput(side, other);
+                case JOIN_CANDIDATE -> joinCandidate(side, other);
+                case EMIT_MATCH -> emitMatch(side, other, buildRow(true, true));
+                case STORE_INPUT -> storeInput(side);
+            };
+        } while (result == null);
         return result;
     }
 
-    private void startProbe(Side side, Side other, Object[] row, long weight) {
-        for (int column : side.input().keyColumns()) {
-            if (row[column] == null) {
-                if (side.input().isPreserved()) {
-                    enqueue(extendWithNulls(side, row), weight);
-                }
-                return;
+    /** Like the methods of the other phases, it returns null if the poll continues. */
+    private @Nullable PollResult readInput(Side side, Side other) {
+        output.clear();
+        Operator input = side.input().operator();
+        PollResult result = input.poll();
+        if (result != PollResult.CHANGE) {
+            isRightComplete ^= result == PollResult.END;
+            return result == PollResult.END && isRightComplete ? null : pause(result);
+        }
+        if (side.keyEncoder().hasNull(input.row())) {
+            return side.input().isPreserved() ? emit(buildRow(true, false), input.weight()) : null;
+        }
+        context.countValue("a row of a join", input.row().length());
+        side.keyEncoder().writeKey(buffer, input.row());
+        side.rows().select(buffer);
+        other.rows().select(buffer);
+        if (residual != null) {
+            side.matchCounts().select(buffer);
+            other.matchCounts().select(buffer);
+        }
+        buffer.resetAndTrim();
+        matchCount = 0;
+        phase = other.rows().seekFirst() ? Phase.JOIN_CANDIDATE : Phase.STORE_INPUT;
+        return null;
+    }
+
+    private @Nullable PollResult joinCandidate(Side side, Side other) {
+        if (residual == null || !residual.isPending()) {
+            if (context.shouldYield()) {
+                output.clear();
+                return pause(PollResult.PENDING);
             }
+            context.countBytes(buildRow(true, true).length());
         }
-        context.countValue("a row of a join", Values.estimateRowBytes(row));
-        probe = new Probe(side, other, row, weight);
-    }
-
-    private Object[] extendWithNulls(Side side, Object[] row) {
-        Object[] extended = new Object[columnCount];
-        System.arraycopy(row, 0, extended, side.outputOffset(), side.input().columnCount());
-        return extended;
-    }
-
-    private byte[] encodeStoredRow(Side side, Object[] row) {
-
-        for (int column : side.input().storedColumns()) {
-            RowCodec.writeValue(buffer, row[column]);
+        Boolean isMatch = testResidual(side, other);
+        if (isMatch == null) {
+            return pause(PollResult.PENDING);
         }
-        return buffer.takeBytes();
-    }
-
-    private static Object[] decodeStoredRow(Side side, SortedMultiset.Cursor cursor, Object[] output) {
-        byte[] stored = cursor.elementArray();
-        int offset = cursor.elementOffset();
-        for (int column : side.input().storedColumns()) {
-            output[side.outputOffset() + column] = RowCodec.readValue(stored, offset);
-            offset = RowCodec.skipField(stored, offset);
+        if (!isMatch) {
+            seekNextCandidate(other);
+            return null;
         }
-        return output;
+        matchCount += other.rows().getWeight();
+        int extensionSign = other.input().isPreserved() ? countMatchOfCandidate(side, other) : 0;
+        if (extensionSign == 0) {
+            return emitMatch(side, other, output.row());
+        }
+        phase = Phase.EMIT_MATCH;
+        return emit(buildRow(false, true), extensionSign * other.rows().getWeight());
     }
 
     /** Returns null if the operator has to wait for the result. */
-    private @Nullable Boolean testResidual(Object[] joined, long weight) {
+    private @Nullable Boolean testResidual(Side side, Side other) {
         try {
-            return residual == null ? Boolean.TRUE : residual.tryEvaluate(joined);
+            return residual == null ? Boolean.TRUE : residual.tryEvaluate(output.row());
         } catch (SqlException e) {
-            context.emitError(e.error(), weight);
+            context.emitError(e.error(), computeJoinedWeight(side, other));
             return false;
         }
     }
 
-    /** One input change being joined with the stored rows of the other side, possibly over many slices. */
-    private final class Probe {
-        private final Side side;
-        private final Side other;
-        private final Object[] row;
-        private final long weight;
-        private final byte[] key;
-        private final long ownSideWeight;
-        private SortedMultiset.@Nullable Cursor candidate;
-        private long matchCount;
-
-        Probe(Side side, Side other, Object[] row, long weight) {
-            this.side = side;
-            this.other = other;
-            this.row = row;
-            this.weight = weight;
-            key = KeyCodec.encodeColumns(row, side.input().keyColumns());
-            ownSideWeight = other.input().isPreserved() ? side.rows().get(key).totalWeight() : 0;
-            candidate = other.rows().get(key).findFirst();
+    /** Returns -1 if the candidate gains its first match, 1 if it loses its last, and otherwise 0. */
+    private int countMatchOfCandidate(Side side, Side other) {
+        long weight = side.input().operator().weight();
+        long newCount = side.rows().getTotalWeight() + weight;
+        if (residual != null) {
+            other.rows().copyElement(buffer);
+            newCount = other.matchCounts().add(buffer, weight);
+            buffer.resetAndTrim();
         }
+        return newCount == weight ? -1 : newCount == 0 ? 1 : 0;
+    }
 
-        boolean joinNextCandidate() {
-            if (candidate == null) {
-                return false;
-            }
-            long otherWeight = candidate.weight();
-            Object[] joined = decodeStoredRow(other, candidate, extendWithNulls(side, row));
-            long joinedWeight = Math.multiplyExact(weight, otherWeight);
-            Boolean isMatch = testResidual(joined, joinedWeight);
-            if (isMatch == null) {
-                return true;
-            }
-            if (isMatch) {
-                matchCount += otherWeight;
-                if (other.input().isPreserved()) {
-                    updateNullExtension(candidate);
-                }
-                enqueue(joined, joinedWeight);
-            }
-            candidate = candidate.advance();
-            return true;
-        }
+    private PollResult emitMatch(Side side, Side other, PackedRow joinedRow) {
+        long weight = computeJoinedWeight(side, other);
+        seekNextCandidate(other);
+        return emit(joinedRow, weight);
+    }
 
-        private void updateNullExtension(SortedMultiset.Cursor match) {
-            long oldMatchCount = ownSideWeight;
-            if (residual != null) {
-                byte[] otherBytes = match.element();
-                SortedMultiset matchCounts = other.matchCounts().get(key);
-                oldMatchCount = matchCounts.getWeight(otherBytes);
-                matchCounts.add(otherBytes, weight);
-            }
-            if (oldMatchCount == 0) {
-                enqueue(decodeStoredRow(other, match, new Object[columnCount]), -match.weight());
-            } else if (oldMatchCount + weight == 0) {
-                enqueue(decodeStoredRow(other, match, new Object[columnCount]), match.weight());
-            }
-        }
+    private void seekNextCandidate(Side other) {
+        phase = other.rows().seekNext() ? Phase.JOIN_CANDIDATE : Phase.STORE_INPUT;
+    }
 
-        void finish() {
-            byte[] rowBytes = encodeStoredRow(side, row);
-            SortedMultiset rows = side.rows().get(key);
-            rows.add(rowBytes, weight);
-            if (!side.input().isPreserved()) {
-                return;
-            }
-            if (matchCount == 0) {
-                enqueue(extendWithNulls(side, row), weight);
-            } else if (residual != null) {
-                long multiplicity = rows.getWeight(rowBytes);
-                if (multiplicity == 0 || multiplicity == weight) {
-                    side.matchCounts().get(key).add(rowBytes, multiplicity == 0 ? -matchCount : matchCount);
-                }
-            }
+    private @Nullable PollResult storeInput(Side side) {
+        phase = Phase.READ_INPUT;
+        output.clear();
+        long weight = side.input().operator().weight();
+        writeInputRow(side, buffer);
+        long multiplicity = side.rows().add(buffer, weight);
+        boolean isPreserved = side.input().isPreserved();
+        if (isPreserved && matchCount > 0 && residual != null && (multiplicity == 0 || multiplicity == weight)) {
+            side.matchCounts().add(buffer, multiplicity == 0 ? -matchCount : matchCount);
         }
+        buffer.resetAndTrim();
+        return isPreserved && matchCount == 0 ? emit(buildRow(true, false), weight) : null;
+    }
+
+    /** Builds an output row from the input's row and the candidate, with nulls for the one that is not included. */
+    private PackedRow buildRow(boolean includesInput, boolean includesCandidate) {
+        ByteWriter fields = output.startRow();
+        writeSide(left, isRightComplete, isRightComplete ? includesInput : includesCandidate, fields);
+        writeSide(right, !isRightComplete, isRightComplete ? includesCandidate : includesInput, fields);
+        return output.finishRow();
+    }
+
+    private static void writeSide(Side side, boolean isInput, boolean isIncluded, ByteWriter fields) {
+        if (!isIncluded) {
+            for (int i = 0; i < side.input().storedColumns().length; i++) {
+                RowCodec.writeValue(fields, null);
+            }
+        } else if (isInput) {
+            writeInputRow(side, fields);
+        } else {
+            side.rows().copyElement(fields);
+        }
+    }
+
+    private static void writeInputRow(Side side, ByteWriter fields) {
+        for (int column : side.input().storedColumns()) {
+            side.input().operator().row().copyField(column, fields);
+        }
+    }
+
+    private static long computeJoinedWeight(Side side, Side other) {
+        return Math.multiplyExact(side.input().operator().weight(), other.rows().getWeight());
     }
 }

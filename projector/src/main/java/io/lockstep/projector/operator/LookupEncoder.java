@@ -4,20 +4,18 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
-import io.lockstep.sql.type.Values;
-import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.RowCodec;
-import java.util.Arrays;
-import java.util.Objects;
+import io.lockstep.storage.PackedRow;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
 /** Encodes the changes of a lookup for a sink. Its input never holds two rows for one key and partition. */
-public final class LookupEncoder extends UpdatePairingOperator {
+public final class LookupEncoder extends Operator {
     private final StepContext context;
+    private final UpdatePairingOperator input;
     private final int keyCount;
     private final int columnCount;
-    private final ToIntFunction<Object[]> viewPartition;
+    private final KeyEncoder keyEncoder;
+    private final ToIntFunction<PackedRow> viewPartition;
     private final int channel;
     private final Consumer<EncodedChange> sink;
     private final EncodedChange change = new EncodedChange();
@@ -28,68 +26,54 @@ public final class LookupEncoder extends UpdatePairingOperator {
             Operator input,
             int lookupIndex,
             IndexLayout.Lookup lookup,
-            ToIntFunction<Object[]> viewPartition,
+            ToIntFunction<PackedRow> viewPartition,
             Consumer<EncodedChange> sink) {
-        super(input, false);
         this.context = context;
+        this.input = new UpdatePairingOperator(input, false);
         this.sink = sink;
         this.keyCount = lookup.referenceColumns().size();
         this.columnCount = keyCount + lookup.valueColumnCount();
+        this.keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         this.viewPartition = viewPartition;
         this.channel = ChangeFormat.FIRST_LOOKUP_CHANNEL + lookupIndex;
     }
 
     @Override
-    void onUpdate(Object[] before, Object[] after) {
-        boolean isReplaced = Arrays.equals(
-                        before,
-                        0,
-                        keyCount,
-                        after,
-                        0,
-                        keyCount,
-                        (first, second) -> Objects.deepEquals(first, second) ? 0 : 1)
-                && viewPartition.applyAsInt(before) == viewPartition.applyAsInt(after);
-        if (!isReplaced || (encodeKey(before, -1) && hasLongKey())) {
-            onChange(before, -1);
-        }
-        onChange(after, 1);
-    }
-
-    @Override
-    void onChange(Object[] row, long weight) {
-        context.countValue("a row of the view", Values.estimateRowBytes(row));
-        if (encodeKey(row, weight)) {
-            if (hasLongKey()) {
-                context.emitLongKeyError(weight);
-            } else {
-                sendRow(row, weight);
+    public PollResult poll() {
+        PollResult result;
+        while ((result = input.poll()) == PollResult.CHANGE) {
+            if (!keyEncoder.hasNull(input.row())) {
+                encodeChange(input.row(), input.weight());
             }
         }
         change.trim();
+        return result;
     }
 
-    /** Starts {@link #change}, and returns false if the key has a null. */
-    private boolean encodeKey(Object[] row, long weight) {
+    private void encodeChange(PackedRow row, long weight) {
+        context.countValue("a row of the view", row.length());
         change.reset(viewPartition.applyAsInt(row), channel, weight);
+        keyEncoder.writeKey(change.key(), row);
+        if (change.key().size() > ChangeFormat.MAX_KEY_BYTES) {
+            context.emitLongKeyError(weight);
+        } else if (!isOverwritten(row)) {
+            checkState(Math.abs(weight) == 1, "a row of the lookup on channel %s has weight %s", channel, weight);
+            row.copyFields(keyCount, weight > 0 ? columnCount : keyCount, change.value());
+            sink.accept(change);
+        }
+    }
+
+    /** Returns whether {@code row} needs no deletion, because the next change inserts its key into the same partition. */
+    private boolean isOverwritten(PackedRow row) {
+        PackedRow replacement = input.findReplacement();
+        if (replacement == null) {
+            return false;
+        }
         for (int column = 0; column < keyCount; column++) {
-            if (row[column] == null) {
+            if (!row.isFieldIdentical(column, replacement, column)) {
                 return false;
             }
-            KeyCodec.writeValue(change.key(), row[column]);
         }
-        return true;
-    }
-
-    private boolean hasLongKey() {
-        return change.key().size() > ChangeFormat.MAX_KEY_BYTES;
-    }
-
-    private void sendRow(Object[] row, long weight) {
-        checkState(Math.abs(weight) == 1, "a row of the lookup on channel %s has weight %s", channel, weight);
-        for (int column = keyCount; weight > 0 && column < columnCount; column++) {
-            RowCodec.writeValue(change.value(), row[column]);
-        }
-        sink.accept(change);
+        return change.viewPartition() == viewPartition.applyAsInt(replacement);
     }
 }

@@ -1,5 +1,7 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.storage.PackedRow;
+
 /** Produces the changes of one step after another. No prefix of its output gives a row a negative multiplicity. */
 public abstract class Operator {
     /** The outcome of {@link #poll}. */
@@ -12,15 +14,15 @@ public abstract class Operator {
         END
     }
 
-    private static final Object[] NO_ROW = {};
+    private static final PackedRow NO_ROW = new PackedRow();
 
-    private Object[] row = NO_ROW;
+    private PackedRow row = NO_ROW;
     private long weight;
 
     public abstract PollResult poll();
 
-    /** Returns the current row, which is shared and must not be modified. */
-    public final Object[] row() {
+    /** Returns the current row, which is valid until the next poll and must not be modified. */
+    public final PackedRow row() {
         return row;
     }
 
@@ -28,7 +30,7 @@ public abstract class Operator {
         return weight;
     }
 
-    protected final PollResult emit(Object[] changedRow, long changeWeight) {
+    protected final PollResult emit(PackedRow changedRow, long changeWeight) {
         row = changedRow;
         weight = changeWeight;
         return PollResult.CHANGE;

@@ -1,69 +1,53 @@
 package io.lockstep.projector.operator;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.ObjectArrays;
-import com.google.common.primitives.Booleans;
-import io.lockstep.sql.expression.Evaluator;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.expression.Expression;
-import io.lockstep.sql.expression.ExpressionCompiler;
-import io.lockstep.sql.function.EvaluationContext;
-import io.lockstep.sql.type.ValueCosts;
-import io.lockstep.sql.type.Values;
-import java.util.Arrays;
+import io.lockstep.sql.packed.PackedContext;
+import io.lockstep.sql.packed.PackedExpression;
+import io.lockstep.storage.PackedRow;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Compiled expressions over one input row, whose computed values count against the size limit of a row. */
+/** Expressions that compute one packed row from another. Each run of adjacent input columns is a single copy. */
 public final class Projection {
-    private final Evaluator[] evaluators;
+    /** Evaluates {@code expression}, or without one copies the input columns from {@code fromColumn} to before {@code toColumn}. */
+    private record Part(@Nullable PackedExpression expression, int fromColumn, int toColumn) {}
 
-    /** False where the result has a fixed size or is a value of the input. */
-    private final boolean[] mayAllocate;
+    private final Part[] parts;
 
-    private Projection(Evaluator[] evaluators, boolean[] mayAllocate) {
-        this.evaluators = evaluators;
-        this.mayAllocate = mayAllocate;
+    private Projection(List<Part> parts) {
+        this.parts = parts.toArray(Part[]::new);
     }
 
     public static Projection compile(List<Expression> expressions) {
-        return new Projection(
-                ExpressionCompiler.compileAll(expressions),
-                Booleans.toArray(Lists.transform(
-                        expressions,
-                        expression -> !(expression instanceof Expression.Column)
-                                && !expression.type().isInteger())));
-    }
-
-    /** Returns this projection with a further column of a fixed size. */
-    public Projection appendColumn(Evaluator evaluator) {
-        return new Projection(
-                ObjectArrays.concat(evaluators, evaluator), Arrays.copyOf(mayAllocate, mayAllocate.length + 1));
-    }
-
-    Object[] evaluateRow(Object[] input, StepContext context) {
-        Object[] output = new Object[evaluators.length];
-        long computedBytes = 0;
-        for (int column = 0; column < output.length; column++) {
-            computedBytes = evaluateColumn(column, input, output, computedBytes, context);
+        List<Part> parts = new ArrayList<>();
+        for (PackedExpression expression : PackedExpression.compileAll(expressions)) {
+            int column = expression.getColumnIndex();
+            if (column < 0) {
+                parts.add(new Part(expression, -1, -1));
+            } else {
+                boolean extendsRun = !parts.isEmpty() && parts.getLast().toColumn() == column;
+                parts.add(new Part(null, extendsRun ? parts.removeLast().fromColumn() : column, column + 1));
+            }
         }
-        return output;
+        return new Projection(parts);
     }
 
-    void evaluateColumns(int[] columns, Object[] input, Object[] output, StepContext context) {
-        long computedBytes = 0;
-        for (int column : columns) {
-            computedBytes = evaluateColumn(column, input, output, computedBytes, context);
+    PackedRow computeRow(PackedRow input, PackedContext evaluation, RowBuffer output, StepContext context) {
+        ByteWriter fields = output.startRow();
+        for (Part part : parts) {
+            PackedExpression expression = part.expression();
+            if (expression == null) {
+                input.copyFields(part.fromColumn(), part.toColumn(), fields);
+            } else {
+                expression.writeField(input, evaluation, fields);
+            }
+            if (fields.size() >= LargeArrays.MIN_BYTES) {
+                context.checkValueSize("a computed row", fields.size());
+            }
         }
-    }
-
-    /** Returns {@code computedBytes} plus the size of the new value. */
-    private long evaluateColumn(int column, Object[] input, Object[] output, long computedBytes, StepContext context) {
-        output[column] = evaluators[column].evaluate(input, EvaluationContext.EMPTY);
-        if (!mayAllocate[column]) {
-            return computedBytes;
-        }
-        long totalBytes = computedBytes + Values.estimateValueBytes(output[column]);
-        context.checkValueSize("a computed row", totalBytes);
-        ValueCosts.chargeValue(output[column], 1);
-        return totalBytes;
+        return output.finishRow();
     }
 }

@@ -3,7 +3,9 @@ package io.lockstep.projector.operator;
 import io.lockstep.runtime.work.WorkInterruption;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
-import java.util.function.Function;
+import io.lockstep.sql.packed.PackedContext;
+import io.lockstep.storage.PackedRow;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowEvaluation<T> {
     private final StepContext context;
-    private final Function<Object[], T> function;
+    private final BiFunction<PackedRow, PackedContext, T> function;
+    private final PackedContext scope = new PackedContext();
     private boolean isPending;
     private @Nullable Supplier<T> outcome;
 
     /** {@code function} must be repeatable, and may run on another thread. */
-    RowEvaluation(StepContext context, Function<Object[], T> function) {
+    RowEvaluation(StepContext context, BiFunction<PackedRow, PackedContext, T> function) {
         this.context = context;
         this.function = function;
     }
@@ -30,7 +33,7 @@ final class RowEvaluation<T> {
 
     /** Returns or throws the outcome for {@code row}, or returns null if the operator has to wait for it. */
     @Nullable
-    T tryEvaluate(Object[] row) {
+    T tryEvaluate(PackedRow row) {
         if (isPending) {
             Supplier<T> finished = outcome;
             outcome = null;
@@ -40,10 +43,11 @@ final class RowEvaluation<T> {
         WorkMeter meter = WorkMeter.getCurrent();
         long previousLimit = meter.startBudget();
         try {
-            return function.apply(row);
+            return function.apply(row, scope);
         } catch (WorkInterruption _) {
             isPending = true;
-            context.startComputation(() -> function.apply(row), result -> outcome = () -> result, this::setFailure);
+            context.startComputation(
+                    () -> function.apply(row, scope), result -> outcome = () -> result, this::setFailure);
             return null;
         } finally {
             meter.endBudget(previousLimit);

@@ -1,5 +1,7 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.storage.PackedRow;
+
 /** Inserts one row without columns in the initial step, if this partition owns it. */
 public final class SingleRowOperator extends Operator {
     private final StepContext context;
@@ -16,6 +18,6 @@ public final class SingleRowOperator extends Operator {
             return PollResult.END;
         }
         isRowPending = false;
-        return emit(new Object[0], 1);
+        return emit(new PackedRow(), 1);
     }
 }

@@ -1,14 +1,14 @@
 package io.lockstep.projector.operator;
 
-import com.google.common.primitives.Ints;
-import io.lockstep.protocol.layout.IndexLayout;
+import com.google.common.collect.Lists;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
+import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.packed.PackedContext;
 import io.lockstep.sql.plan.SortKey;
-import io.lockstep.sql.type.Values;
-import io.lockstep.storage.RowCodec;
-import java.util.Arrays;
+import io.lockstep.storage.PackedRow;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -21,93 +21,96 @@ import org.jspecify.annotations.Nullable;
 public final class SpineEncoder extends Operator {
     private final StepContext context;
     private final Operator input;
-    private final Projection columns;
-    private final int[] keyColumns;
-    private final int[] otherColumns;
-    private final SortKeyEncoder keyEncoder;
-    private final ToIntFunction<Object[]> viewPartition;
-    private final Object[] spineRow;
+    private final Projection allColumns;
+
+    /** Gives null for the other columns. */
+    private final Projection keyColumns;
+
+    /** The key columns in key order, which decides whose error a row reports. */
+    private final Projection keys;
+
+    private final KeyEncoder keyEncoder;
+    private final ToIntFunction<PackedRow> viewPartition;
     private final Consumer<EncodedChange> sink;
     private final EncodedChange change = new EncodedChange();
-    private final RowEvaluation<Errors> evaluation;
 
-    private record Errors(
-            @Nullable SqlError keyError, @Nullable SqlError valueError) {
-        static final Errors NONE = new Errors(null, null);
-    }
+    /** Builds the spine row as the value of {@link #change}. */
+    private final RowBuffer spineRow = new RowBuffer(change.value());
 
-    /** {@code input} produces the input of the spine's projection, and {@code viewPartition} takes a spine row. */
+    private final RowEvaluation<Outcome> evaluation;
+
+    /** {@code columns} compute a spine row from a row of {@code input}, and {@code viewPartition} takes a spine row. */
     public SpineEncoder(
             StepContext context,
             Operator input,
-            IndexLayout layout,
-            ToIntFunction<Object[]> viewPartition,
+            List<Expression> columns,
+            List<SortKey> indexKeys,
+            ToIntFunction<PackedRow> viewPartition,
             Consumer<EncodedChange> sink) {
         this.sink = sink;
         this.evaluation = new RowEvaluation<>(context, this::computeSpineRow);
         this.context = context;
         this.input = input;
         this.viewPartition = viewPartition;
-        columns = Projection.compile(layout.spine().expressions());
-        keyColumns = layout.keys().stream().mapToInt(SortKey::column).toArray();
-        otherColumns = IntStream.range(0, layout.spineColumnCount())
-                .filter(column -> !Ints.contains(keyColumns, column))
-                .toArray();
-        keyEncoder = new SortKeyEncoder(layout.keys());
-        spineRow = new Object[layout.spineColumnCount()];
+        List<Integer> keyIndexes = Lists.transform(indexKeys, SortKey::column);
+        allColumns = Projection.compile(columns);
+        keys = Projection.compile(Lists.transform(keyIndexes, columns::get));
+        keyColumns = Projection.compile(IntStream.range(0, columns.size())
+                .mapToObj(index -> keyIndexes.contains(index)
+                        ? columns.get(index)
+                        : new Expression.Literal(null, columns.get(index).type()))
+                .toList());
+        keyEncoder = new KeyEncoder(indexKeys);
     }
 
     @Override
     public PollResult poll() {
         PollResult result;
         while ((result = evaluation.isPending() ? PollResult.CHANGE : input.poll()) == PollResult.CHANGE) {
-            Errors errors = evaluation.tryEvaluate(input.row());
-            if (errors == null) {
-                return PollResult.PENDING;
-            }
-            SqlError keyError = errors.keyError();
-            if (keyError == null) {
-                sendRow(errors.valueError());
-            } else {
-                context.emitError(keyError, input.weight());
+            try {
+                Outcome outcome = evaluation.tryEvaluate(input.row());
+                if (outcome == null) {
+                    return PollResult.PENDING;
+                }
+                sendRow(outcome.valueError());
+            } catch (SqlException keyError) {
+                context.emitError(keyError.error(), input.weight());
             }
         }
-        Arrays.fill(spineRow, null);
+        spineRow.clear();
         change.trim();
         return result;
     }
 
-    private Errors computeSpineRow(Object[] inputRow) {
-        SqlError keyError = evaluateColumns(keyColumns, inputRow);
-        SqlError valueError = keyError == null ? evaluateColumns(otherColumns, inputRow) : null;
-        return keyError == null && valueError == null ? Errors.NONE : new Errors(keyError, valueError);
+    /** Throws the error of a key column. */
+    private Outcome computeSpineRow(PackedRow inputRow, PackedContext scope) {
+        try {
+            allColumns.computeRow(inputRow, scope, spineRow, context);
+            return Outcome.SUCCESS;
+        } catch (SqlException e) {
+            keys.computeRow(inputRow, scope, spineRow, context);
+            keyColumns.computeRow(inputRow, scope, spineRow, context);
+            return new Outcome(e.error());
+        }
     }
 
     private void sendRow(@Nullable SqlError error) {
-        context.countValue("a row of the view", Values.estimateRowBytes(spineRow));
-        change.reset(
-                viewPartition.applyAsInt(spineRow),
+        change.resetKeepingValue(
+                viewPartition.applyAsInt(spineRow.row()),
                 error == null ? ChangeFormat.SPINE_CHANNEL : ChangeFormat.ERROR_CHANNEL,
                 input.weight());
-        keyEncoder.write(change.key(), spineRow);
+        keyEncoder.writeKey(change.key(), spineRow.row());
         if (change.key().size() > ChangeFormat.MAX_KEY_BYTES) {
             context.emitLongKeyError(input.weight());
             return;
         }
-        if (error == null) {
-            RowCodec.write(change.value(), spineRow);
-        } else {
-            change.value().writeBytes(ChangeFormat.ERROR_CODEC.encode(error));
+        if (error != null) {
+            spineRow.startRow().writeBytes(ChangeFormat.ERROR_CODEC.encode(error));
         }
         sink.accept(change);
     }
 
-    private @Nullable SqlError evaluateColumns(int[] columnIndexes, Object[] inputRow) {
-        try {
-            columns.evaluateColumns(columnIndexes, inputRow, spineRow, context);
-            return null;
-        } catch (SqlException e) {
-            return e.error();
-        }
+    private record Outcome(@Nullable SqlError valueError) {
+        static final Outcome SUCCESS = new Outcome(null);
     }
 }

@@ -1,16 +1,23 @@
 package io.lockstep.projector.operator;
 
-import java.util.Arrays;
+import io.lockstep.storage.PackedRow;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises an update, which is a retraction directly followed by an insertion, and drops it if the row is unchanged.
  * Before a join, that saves a whole fan-out.
  */
-public class UpdatePairingOperator extends BufferingOperator {
+public final class UpdatePairingOperator extends Operator {
     private final Operator input;
     private final boolean emitsInsertionFirst;
-    private Object @Nullable [] retractedRow;
+    private final RowBuffer retractedRow = new RowBuffer();
+    private boolean holdsRetraction;
+
+    /** A result of the input that ended the wait for an insertion, and has yet to be handled. */
+    private @Nullable PollResult deferredResult;
+
+    /** The weight of the second half of the current update, or 0. */
+    private int remainingWeight;
 
     /** With {@code emitsInsertionFirst}, an outer join does not null-extend all matches in the middle of an update. */
     public UpdatePairingOperator(Operator input, boolean emitsInsertionFirst) {
@@ -19,42 +26,45 @@ public class UpdatePairingOperator extends BufferingOperator {
     }
 
     @Override
-    protected final PollResult advance() {
-        PollResult result = input.poll();
-        if (result == PollResult.PENDING) {
-            return result;
+    public PollResult poll() {
+        if (remainingWeight != 0) {
+            return emitHalf(remainingWeight, 0);
         }
-        Object[] before = retractedRow;
-        retractedRow = null;
-        long inputWeight = result == PollResult.CHANGE ? input.weight() : 0;
-        if (before != null && inputWeight == 1) {
-            if (!Arrays.deepEquals(before, input.row())) {
-                onUpdate(before, input.row());
+        while (true) {
+            PollResult result = deferredResult != null ? deferredResult : input.poll();
+            deferredResult = null;
+            long inputWeight = result == PollResult.CHANGE ? input.weight() : 0;
+            if (holdsRetraction && result != PollResult.PENDING) {
+                holdsRetraction = false;
+                if (inputWeight != 1) {
+                    deferredResult = result;
+                    return emit(retractedRow.row(), -1);
+                }
+                if (!retractedRow.isIdentical(input.row())) {
+                    return emitsInsertionFirst ? emitHalf(1, -1) : emitHalf(-1, 1);
+                }
+            } else if (inputWeight == -1) {
+                holdsRetraction = true;
+                retractedRow.copyRow(input.row());
+            } else if (result != PollResult.CHANGE) {
+                if (!holdsRetraction) {
+                    retractedRow.clear();
+                }
+                return pause(result);
+            } else {
+                return emit(input.row(), inputWeight);
             }
-            return result;
-        }
-        if (before != null) {
-            onChange(before, -1);
-        }
-        if (inputWeight == -1) {
-            retractedRow = input.row();
-        } else if (inputWeight != 0) {
-            onChange(input.row(), inputWeight);
-        }
-        return result;
-    }
-
-    void onUpdate(Object[] before, Object[] after) {
-        if (emitsInsertionFirst) {
-            onChange(after, 1);
-            onChange(before, -1);
-        } else {
-            onChange(before, -1);
-            onChange(after, 1);
         }
     }
 
-    void onChange(Object[] row, long weight) {
-        enqueue(row, weight);
+    /** Returns the row whose insertion follows the current retraction as part of one update, if there is one. */
+    @Nullable
+    PackedRow findReplacement() {
+        return remainingWeight > 0 ? input.row() : null;
+    }
+
+    private PollResult emitHalf(int weight, int nextWeight) {
+        remainingWeight = nextWeight;
+        return emit(weight > 0 ? input.row() : retractedRow.row(), weight);
     }
 }

@@ -1,5 +1,6 @@
 package io.lockstep.projector.output;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -40,23 +41,27 @@ public final class OutputLog {
     private final NavigableSet<StreamPosition> segmentKeys = new TreeSet<>();
 
     private final long firstIndexedCut;
-    private StreamPosition endPosition;
+    private OutputWatermark watermark;
+
+    /** No frame lies at or after this position. */
+    private StreamPosition framesEndPosition;
 
     /** Frames before this position are in the store, and the others in {@link #recentFrames}. */
     private StreamPosition storedEndPosition;
 
     private long firstRetainedCut;
     private int writingFrameCount;
-    private Runnable onAdvanced = () -> {};
+    private Runnable onChanged = () -> {};
 
-    /** Opens a log whose stored segments cover the cuts from {@code firstRetainedCut} to {@code completedCut}. */
-    public OutputLog(StateReader store, byte[] prefix, long firstRetainedCut, long completedCut) {
+    /** Opens a log whose stored segments cover the cuts from {@code firstRetainedCut} to {@code watermark}. */
+    public OutputLog(StateReader store, byte[] prefix, long firstRetainedCut, OutputWatermark watermark) {
+        this.watermark = watermark;
         this.store = store;
         this.prefix = prefix;
         this.firstRetainedCut = firstRetainedCut;
-        endPosition = new StreamPosition(completedCut + 1, 0);
-        storedEndPosition = endPosition;
-        firstIndexedCut = endPosition.cut();
+        firstIndexedCut = watermark.getCut() + 1;
+        framesEndPosition = new StreamPosition(firstIndexedCut, 0);
+        storedEndPosition = framesEndPosition;
     }
 
     /** Returns the payload of the open frame. Call {@link #endChange} after writing one change to it. */
@@ -78,18 +83,25 @@ public final class OutputLog {
         addFrame(changes, false);
     }
 
-    public void endCut() {
-        if (payload.size() > 0 || endPosition.part() > 0) {
-            closeFrame(true);
-        } else {
-            skipTo(endPosition.cut() + 1);
-        }
+    /** Returns whether the cut after the watermark has changes, and so needs {@link #endCut}. */
+    public boolean isCutOpen() {
+        return payload.size() > 0 || framesEndPosition.part() > 0;
     }
 
-    /** Ends all cuts before {@code cut}, none of which has a change. */
-    public void skipTo(long cut) {
-        endPosition = new StreamPosition(cut, 0);
-        onAdvanced.run();
+    /** Precedes the advance of the watermark. */
+    public void endCut() {
+        closeFrame(true);
+    }
+
+    /** Replaces the watermark by another that is at the same cut. */
+    public void setWatermark(OutputWatermark next) {
+        checkArgument(
+                next.getCut() == watermark.getCut(),
+                "cannot move from cut %s to %s",
+                watermark.getCut(),
+                next.getCut());
+        watermark = next;
+        onChanged.run();
     }
 
     /** Adds all closed frames to {@code update}. They stay readable in memory until {@link #onWritten}. */
@@ -103,7 +115,7 @@ public final class OutputLog {
                     || i == recentFrames.size() - 1
                     || recentFrames.get(i + 1).sizeBytes() >= SEGMENT_BYTES) {
                 Segment segment = new Segment(List.copyOf(recentFrames.subList(segmentStart, i + 1)));
-                update.putLazily(toKey(frame.cut(), frame.part()), () -> SEGMENT_CODEC.encode(segment));
+                update.putLazily(toKey(frame.cut(), frame.part()), output -> SEGMENT_CODEC.write(output, segment));
                 segmentKeys.add(new StreamPosition(frame.cut(), frame.part()));
                 segmentStart = i + 1;
                 segmentBytes = 0;
@@ -131,15 +143,19 @@ public final class OutputLog {
 
     /** Deletes the segments that an earlier process spilled after its last checkpoint. */
     public void deleteUncheckpointed(StoreUpdate update) {
-        update.deleteRange(toKey(endPosition.cut(), 0), KeyCodec.prefixEnd(prefix));
+        update.deleteRange(toKey(firstIndexedCut, 0), KeyCodec.prefixEnd(prefix));
     }
 
-    void setAdvanceListener(Runnable listener) {
-        onAdvanced = listener;
+    void setChangeListener(Runnable listener) {
+        onChanged = listener;
     }
 
-    StreamPosition endPosition() {
-        return endPosition;
+    OutputWatermark watermark() {
+        return watermark;
+    }
+
+    StreamPosition getEndPosition() {
+        return new StreamPosition(watermark.getCut() + 1, framesEndPosition.part());
     }
 
     long firstRetainedCut() {
@@ -157,10 +173,11 @@ public final class OutputLog {
     }
 
     private void addFrame(byte[] changes, boolean isLast) {
-        Frame frame = new Frame(endPosition.cut(), endPosition.cut(), endPosition.part(), isLast, changes);
+        long cut = watermark.getCut() + 1;
+        Frame frame = new Frame(cut, cut, framesEndPosition.part(), isLast, changes);
         recentFrames.add(frame);
-        endPosition = frame.nextPosition();
-        onAdvanced.run();
+        framesEndPosition = frame.nextPosition();
+        onChanged.run();
     }
 
     private byte[] toKey(long cut, int part) {
@@ -180,10 +197,22 @@ public final class OutputLog {
             return position;
         }
 
+        /** Returns whether the log has no change from the position on. */
+        boolean isAtEnd() {
+            return position.compareTo(framesEndPosition) >= 0 && position.cut() >= firstRetainedCut;
+        }
+
+        /** Moves past {@code cut}, up to which the log has no further change. */
+        void skipThrough(long cut) {
+            if (cut >= position.cut()) {
+                position = new StreamPosition(cut + 1, 0);
+            }
+        }
+
         /** Returns the next frame, or null if it is not produced yet or no longer retained. */
         @Nullable
         Frame readFrame() {
-            if (position.compareTo(endPosition) >= 0 || position.cut() < firstRetainedCut) {
+            if (position.compareTo(framesEndPosition) >= 0 || position.cut() < firstRetainedCut) {
                 return null;
             }
             Frame next = position.compareTo(storedEndPosition) < 0 ? findStoredFrame() : null;
@@ -196,7 +225,7 @@ public final class OutputLog {
                     "the log has no frame at %s",
                     position);
             Frame frame = next == null
-                    ? new Frame(position.cut(), endPosition.cut() - 1, 0, true, NO_PAYLOAD)
+                    ? new Frame(position.cut(), framesEndPosition.cut() - 1, 0, true, NO_PAYLOAD)
                     : new Frame(position.cut(), next.cut(), next.part(), next.isLast(), next.payload());
             position = frame.nextPosition();
             if (!segment.isEmpty() && isConsumed(segment.getLast())) {

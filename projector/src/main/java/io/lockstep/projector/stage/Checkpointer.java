@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes the dirty state and the output of one stage. Between steps that is a checkpoint. Within a step that outgrows
  * memory it is a spill; spilling state removes the checkpoint record until the step ends, since the store then matches
- * no cut. A spill stops the operators while it encodes the state, and a checkpoint does not.
+ * no cut. A spill stops the operators while it copies the state, and a checkpoint does not.
  */
 final class Checkpointer {
     private static final int MIN_SLICE_BYTES = 64 << 10;
@@ -109,7 +109,7 @@ final class Checkpointer {
             spill = startSpill(currentCut);
             writingBytes -= state.dirtyBytes();
         }
-        if (!state.encodeWriteBack(MAX_SLICE_BYTES)) {
+        if (!state.copyWriteBack(MAX_SLICE_BYTES)) {
             return Stage.Outcome.YIELDED;
         }
         services.writer().write(spill, this::onWritten);
@@ -151,17 +151,17 @@ final class Checkpointer {
         isRequested = false;
         long sliceBytes = Math.clamp(state.dirtyBytes() / SLICES_PER_CHECKPOINT, MIN_SLICE_BYTES, MAX_SLICE_BYTES);
         state.startWriteBack(update);
-        encodeCheckpoint(update, sliceBytes);
+        copyCheckpoint(update, sliceBytes);
     }
 
-    private void encodeCheckpoint(StoreUpdate update, long sliceBytes) {
+    private void copyCheckpoint(StoreUpdate update, long sliceBytes) {
         if (isClosed) {
             return;
         }
-        if (state.encodeWriteBack(sliceBytes)) {
+        if (state.copyWriteBack(sliceBytes)) {
             services.writer().write(update, this::onWritten);
         } else {
-            services.scheduler().scheduleTask(CHECKPOINT_PAUSE_NANOS, () -> encodeCheckpoint(update, sliceBytes));
+            services.scheduler().scheduleTask(CHECKPOINT_PAUSE_NANOS, () -> copyCheckpoint(update, sliceBytes));
         }
     }
 

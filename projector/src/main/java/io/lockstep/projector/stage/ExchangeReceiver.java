@@ -7,7 +7,10 @@ import io.lockstep.projector.operator.StepContext;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
 import io.lockstep.protocol.stream.Subscription;
+import io.lockstep.protocol.stream.Watermark;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Set;
 
 /** Merges the streams that all partitions of an earlier stage send to this partition, in partition order. */
 public abstract class ExchangeReceiver extends Operator implements StageInput {
@@ -29,19 +32,20 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
     @Override
     public Readiness prepareStep(long firstCut, long lastCut) {
         cut = lastCut;
-        boolean isAvailable = true;
         boolean isChanged = false;
         for (Subscription subscription : subscriptions) {
             Frame frame;
-            while ((frame = subscription.peek()) != null && frame.cut() < cut) {
+            while ((frame = subscription.peekQueued()) != null && frame.cut() < cut) {
                 checkState(
                         frame.payload().length == 0, "changes of cut %s were skipped before cut %s", frame.cut(), cut);
                 subscription.poll();
             }
-            isAvailable &= frame != null;
+            if (frame == null && !subscription.hasReceivedCut(cut)) {
+                return Readiness.UNAVAILABLE;
+            }
             isChanged |= frame != null && frame.cut() == cut && frame.payload().length > 0;
         }
-        return !isAvailable ? Readiness.UNAVAILABLE : isChanged ? Readiness.CHANGED : Readiness.UNCHANGED;
+        return isChanged ? Readiness.CHANGED : Readiness.UNCHANGED;
     }
 
     @Override
@@ -64,15 +68,39 @@ public abstract class ExchangeReceiver extends Operator implements StageInput {
     }
 
     @Override
+    public boolean collectSources(Set<ProgressSource> sources, LongSet storageIds) {
+        for (Subscription subscription : subscriptions) {
+            Watermark watermark = subscription.findIdleWatermark();
+            if (watermark == null) {
+                return false;
+            }
+            sources.add(new WatermarkSource(watermark));
+        }
+        return true;
+    }
+
+    @Override
+    public void suspend() {
+        subscriptions.forEach(Subscription::park);
+    }
+
+    @Override
+    public void resume(long nextCut) {
+        subscriptions.forEach(Subscription::unpark);
+    }
+
+    @Override
     public void close() {
         subscriptions.forEach(Subscription::close);
     }
 
     private boolean openNextFrame() {
         Subscription subscription = subscriptions.get(sourceIndex);
-        Frame frame = subscription.peek();
+        Frame frame = subscription.peekQueued();
         if (frame == null) {
-            return false;
+            boolean isComplete = subscription.hasReceivedCut(cut);
+            sourceIndex += isComplete ? 1 : 0;
+            return isComplete;
         }
         if (frame.cut() == cut) {
             subscription.poll();

@@ -4,18 +4,23 @@ import io.lockstep.projector.operator.StepContext;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Subscription;
-import io.lockstep.storage.RowCodec;
+import io.lockstep.storage.PackedRow;
 import java.util.List;
 
-/** Decodes the rows that an exchange delivers, and passes its error rows on. */
+/** Emits the rows that an exchange delivers, in place, and passes its error rows on. */
 public final class RowReceiver extends ExchangeReceiver {
     private final StepContext context;
-    private final int columnCount;
+    private final PackedRow row = new PackedRow();
 
-    public RowReceiver(StepContext context, List<Subscription> subscriptions, int columnCount) {
+    public RowReceiver(StepContext context, List<Subscription> subscriptions) {
         super(context, subscriptions);
         this.context = context;
-        this.columnCount = columnCount;
+    }
+
+    @Override
+    public PollResult poll() {
+        row.clear();
+        return super.poll();
     }
 
     @Override
@@ -24,9 +29,7 @@ public final class RowReceiver extends ExchangeReceiver {
             context.emitError(ChangeFormat.ERROR_CODEC.decode(reader.copyValue()), reader.weight());
             return false;
         }
-        Object[] row = new Object[columnCount];
-        RowCodec.decodeInto(reader.payload(), reader.valueOffset(), reader.valueLength(), null, row);
-        emit(row, reader.weight());
+        emit(row.wrap(reader.payload(), reader.valueOffset(), reader.valueLength()), reader.weight());
         return true;
     }
 }

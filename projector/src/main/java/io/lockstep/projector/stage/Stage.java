@@ -10,9 +10,9 @@ import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.operator.UnionOperator;
 import io.lockstep.projector.operator.ValueTooLargeException;
-import io.lockstep.projector.output.OutputLog;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
+import io.lockstep.protocol.cluster.ClusterMetadata;
 import io.lockstep.protocol.cluster.MergedCuts;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.runtime.Cancellable;
@@ -21,9 +21,10 @@ import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import io.lockstep.sql.type.Values;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,14 @@ public final class Stage implements StepContext {
     private final Checkpointer checkpointer;
     private final List<StageInput> inputs = new ArrayList<>();
     private Operator root = new UnionOperator(List.of());
+
+    /** While the stage is idle, the watermark of its group replaces this. */
     private volatile long completedCut;
+
+    private volatile @Nullable IdleGroup idleGroup;
+
+    /** The last cut that had input. */
+    private long lastActiveCut;
     /** The last cut of the current step. */
     private long stepCut;
 
@@ -91,6 +99,7 @@ public final class Stage implements StepContext {
         StageCheckpoint stored = StageCheckpoint.read(services.store(), id);
         StageCheckpoint checkpoint = stored != null ? stored : StageCheckpoint.createInitial(startCut);
         completedCut = checkpoint.completedCut();
+        lastActiveCut = completedCut;
         state = new StageState(services.cache(), id.toStatePrefix(), stored != null);
         output = new StageOutput(id, routing, checkpoint, state, services, onFailure);
         checkpointer = new Checkpointer(
@@ -108,7 +117,10 @@ public final class Stage implements StepContext {
 
     /** Thread-safe. */
     public long completedCut() {
-        return completedCut;
+        IdleGroup group = idleGroup;
+        long groupCut = group == null ? 0 : group.watermark().getCut();
+        // The group may have advanced after the stage left it.
+        return group != null && group.equals(idleGroup) ? groupCut : completedCut;
     }
 
     /** Returns the cut of the last checkpoint that the store has, which is durable after its next flush. */
@@ -155,7 +167,7 @@ public final class Stage implements StepContext {
     /** Requests a checkpoint that retains the output from {@code firstNeededCut} on. */
     public void requestCheckpoint(long firstNeededCut) {
         // The subscriber of a change feed has no checkpoint that would hold back firstNeededCut.
-        checkpointer.request(completedCut, Math.min(firstNeededCut, output.findOldestUnsentCut()));
+        checkpointer.request(completedCut(), Math.min(firstNeededCut, output.findOldestUnsentCut()));
         services.scheduler().wake(this);
     }
 
@@ -221,19 +233,51 @@ public final class Stage implements StepContext {
         computation = Computation.start(
                 services.scheduler().getLoop(),
                 work,
-                onSuccess.andThen(_ -> services.scheduler().wake()),
+                onSuccess.andThen(_ -> services.scheduler().wake(this)),
                 failure -> {
                     if (failure instanceof SqlException error) {
                         onError.accept(error);
                     } else {
                         computationFailure = failure;
                     }
-                    services.scheduler().wake();
+                    services.scheduler().wake(this);
                 });
     }
 
     boolean isInStep() {
         return isInStep;
+    }
+
+    @Nullable
+    IdleGroup idleGroup() {
+        return idleGroup;
+    }
+
+    long countIdleCuts() {
+        return isInStep || hasFailed ? 0 : completedCut - lastActiveCut;
+    }
+
+    boolean hasMergedCutsAhead(ClusterMetadata metadata) {
+        List<MergedCuts.Span> spans = metadata.getMergedCuts(id.dataflowId()).spans();
+        return !spans.isEmpty() && spans.getLast().lastCut() > completedCut();
+    }
+
+    /** See {@link StageInput#collectSources}. */
+    boolean collectSources(Set<ProgressSource> sources, LongSet storageIds) {
+        return inputs.stream().allMatch(input -> input.collectSources(sources, storageIds));
+    }
+
+    void joinIdleGroup(IdleGroup group) {
+        output.shareWatermark(group.watermark());
+        inputs.forEach(StageInput::suspend);
+        idleGroup = group;
+    }
+
+    void leaveIdleGroup() {
+        completedCut = completedCut();
+        idleGroup = null;
+        output.restoreWatermark(completedCut);
+        inputs.forEach(input -> input.resume(completedCut + 1));
     }
 
     void addStepRunningNanos(long nanos) {
@@ -255,12 +299,10 @@ public final class Stage implements StepContext {
                 Throwables.throwIfUnchecked(computationFailure);
             }
             Outcome outcome = runSteps();
-            if (sumProcessedBytes()
-                    > sliceEndBytes) { // Starts the write that the slice has made due before another stage adds its
-                // own.
-                if (checkpointer.advance(isInStep ? stepCut : completedCut, isInStep) == Outcome.YIELDED) {
-                    outcome = Outcome.YIELDED;
-                }
+            // Starts the write that the slice has made due before another stage adds its own.
+            if (sumProcessedBytes() > sliceEndBytes
+                    && checkpointer.advance(isInStep ? stepCut : completedCut, isInStep) == Outcome.YIELDED) {
+                outcome = Outcome.YIELDED;
             }
             checkpointer.reportPending();
             return outcome;
@@ -292,10 +334,11 @@ public final class Stage implements StepContext {
             if (isInStep && !drainRoot()) {
                 return isSliceOver ? Outcome.YIELDED : Outcome.WAITING;
             }
+            lastActiveCut = isInStep ? stepCut : lastActiveCut;
             isInStep = false;
             stepRunningNanos = 0;
             completedCut = stepCut;
-            output.forEachLog(OutputLog::endCut);
+            output.completeCuts(stepCut);
         }
         return Outcome.YIELDED;
     }
@@ -316,7 +359,7 @@ public final class Stage implements StepContext {
         }
         isInStep = readiness == StageInput.Readiness.CHANGED || isInitialStep();
         if (stepCut > completedCut + 1) {
-            output.forEachLog(log -> log.skipTo(stepCut));
+            output.completeCuts(stepCut - 1);
         }
         return true;
     }
@@ -332,7 +375,7 @@ public final class Stage implements StepContext {
     private boolean drainRoot() {
         Operator.PollResult result;
         while ((result = root.poll()) == Operator.PollResult.CHANGE) {
-            countValue("an exchanged row", Values.estimateRowBytes(root.row()));
+            countValue("an exchanged row", root.row().length());
             output.writeRow(root.row(), root.weight());
         }
         return result == Operator.PollResult.END;

@@ -3,6 +3,7 @@ package io.lockstep.projector.stage;
 import io.lockstep.projector.operator.EncodedChange;
 import io.lockstep.projector.operator.ValueTooLargeException;
 import io.lockstep.projector.output.OutputLog;
+import io.lockstep.projector.output.OutputWatermark;
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.projector.state.StoreUpdate;
@@ -10,8 +11,10 @@ import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.StreamId;
 import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.sql.SqlError;
-import io.lockstep.storage.RowCodec;
+import io.lockstep.storage.PackedRow;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
@@ -24,11 +27,11 @@ public final class StageOutput {
      */
     public record Routing(
             int[] consumerPartitions,
-            ToIntFunction<Object[]> rowDestination,
+            ToIntFunction<PackedRow> rowDestination,
             IntUnaryOperator viewPartitionDestination,
             int errorDestination) {
         public static Routing ofRows(
-                int[] consumerPartitions, ToIntFunction<Object[]> destination, int errorDestination) {
+                int[] consumerPartitions, ToIntFunction<PackedRow> destination, int errorDestination) {
             return new Routing(consumerPartitions, destination, IntUnaryOperator.identity(), errorDestination);
         }
 
@@ -43,7 +46,12 @@ public final class StageOutput {
     private final int maxValueBytes;
     private final Routing routing;
     private final StreamPublisher publisher;
+    private final OutputWatermark watermark;
     private final OutputLog[] logs;
+
+    /** The logs that have changes in the current step. */
+    private final List<OutputLog> openLogs = new ArrayList<>();
+
     private final EncodedChange buffer = new EncodedChange();
     private long unwrittenBytes;
     private long totalBytes;
@@ -60,21 +68,19 @@ public final class StageOutput {
         this.maxValueBytes = services.maxValueBytes();
         this.routing = routing;
         this.publisher = services.publisher();
+        watermark = publisher.createWatermark(checkpoint.completedCut());
         logs = new OutputLog[routing.consumerPartitions().length];
         for (int i = 0; i < logs.length; i++) {
             int consumer = routing.consumerPartitions()[i];
             logs[i] = new OutputLog(
-                    services.store(),
-                    stageId.toOutputPrefix(consumer),
-                    checkpoint.firstRetainedCut(),
-                    checkpoint.completedCut());
+                    services.store(), stageId.toOutputPrefix(consumer), checkpoint.firstRetainedCut(), watermark);
             publisher.publish(stageId.toStreamId(consumer), logs[i], onFailure);
         }
     }
 
-    void writeRow(Object[] row, long weight) {
+    void writeRow(PackedRow row, long weight) {
         buffer.reset(EncodedChange.ALL_PARTITIONS, ChangeFormat.SPINE_CHANNEL, weight);
-        RowCodec.write(buffer.value(), row);
+        buffer.value().writeBytes(row.array(), row.offset(), row.length());
         write(buffer, routing.rowDestination().applyAsInt(row));
         buffer.trim();
     }
@@ -92,6 +98,23 @@ public final class StageOutput {
                 partition == EncodedChange.ALL_PARTITIONS
                         ? partition
                         : routing.viewPartitionDestination().applyAsInt(partition));
+    }
+
+    /** Ends the cuts up to {@code cut}. Only the first of them may have changes. */
+    void completeCuts(long cut) {
+        openLogs.forEach(OutputLog::endCut);
+        openLogs.clear();
+        watermark.advanceTo(cut);
+    }
+
+    /** Lets {@code shared} end the following cuts, until {@link #restoreWatermark}. */
+    void shareWatermark(OutputWatermark shared) {
+        forEachLog(log -> log.setWatermark(shared));
+    }
+
+    void restoreWatermark(long completedCut) {
+        watermark.advanceTo(completedCut);
+        shareWatermark(watermark);
     }
 
     long getTotalBytes() {
@@ -130,6 +153,9 @@ public final class StageOutput {
         int endIndex = destination == EncodedChange.ALL_PARTITIONS ? logs.length : destination + 1;
         boolean isLarge = change.value().size() >= LargeArrays.MIN_BYTES;
         for (int i = Math.max(destination, 0); i < endIndex; i++) {
+            if (!logs[i].isCutOpen()) {
+                openLogs.add(logs[i]);
+            }
             int byteCount = isLarge ? appendFrame(change, logs[i]) : appendChange(change, logs[i]);
             unwrittenBytes += byteCount;
             totalBytes += byteCount;

@@ -4,15 +4,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StateCache;
+import io.lockstep.protocol.cluster.ClusterView;
 import io.lockstep.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 
 /**
  * Shares one event loop among stages. A loop iteration runs every stage that keeps up, and one slice of
  * one backlogged stage (a build, a catch-up or a large fan-out), so the backlog delays other work by one slice at most.
+ * Stages without input do not run: they advance with an {@link IdleGroup}.
  */
 public final class StageScheduler {
     private static final long MIN_DIRTY_LIMIT_BYTES = 16 << 10;
@@ -27,11 +33,18 @@ public final class StageScheduler {
     /** Follows a round that could not send everything. */
     private static final long SEND_PAUSE_NANOS = MILLISECONDS.toNanos(1);
 
+    /** Joining and leaving a group costs about as much as this many empty steps. */
+    private static final int MIN_IDLE_CUT_COUNT = 8;
+
     private final EventLoop loop;
+    private final ClusterView cluster;
     private final StateCache cache;
     private final StreamPublisher publisher;
     private final long dirtyBudgetBytes;
     private final Set<Stage> stages = new LinkedHashSet<>();
+    private final Set<Stage> activeStages = new LinkedHashSet<>();
+    private final Map<Set<ProgressSource>, IdleGroup> idleGroups = new LinkedHashMap<>();
+    private final Set<IdleGroup> wokenGroups = new LinkedHashSet<>();
     private final SequencedSet<Stage> backloggedStages = new LinkedHashSet<>();
     private final Set<Stage> wokenStages = new LinkedHashSet<>();
     private final SendPacer sendPacer;
@@ -45,8 +58,10 @@ public final class StageScheduler {
     private boolean isBacklogScheduled;
 
     /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. */
-    public StageScheduler(EventLoop loop, StateCache cache, StreamPublisher publisher, long dirtyBudgetBytes) {
+    public StageScheduler(
+            EventLoop loop, ClusterView cluster, StateCache cache, StreamPublisher publisher, long dirtyBudgetBytes) {
         this.loop = loop;
+        this.cluster = cluster;
         this.cache = cache;
         this.publisher = publisher;
         this.dirtyBudgetBytes = dirtyBudgetBytes;
@@ -62,9 +77,15 @@ public final class StageScheduler {
     /** Like {@link #wake()}, for an input of one stage. */
     public void wake(Stage stage) {
         if (stages.contains(stage)) {
+            activate(stage);
             wokenStages.add(stage);
             scheduleRound();
         }
+    }
+
+    void wake(IdleGroup group) {
+        wokenGroups.add(group);
+        scheduleRound();
     }
 
     /** Sends the available frames after the events of this loop iteration. */
@@ -112,10 +133,13 @@ public final class StageScheduler {
 
     void add(Stage stage) {
         stages.add(stage);
+        activeStages.add(stage);
         wake(stage);
     }
 
     void remove(Stage stage) {
+        activate(stage);
+        activeStages.remove(stage);
         wokenStages.remove(stage);
         backloggedStages.remove(stage);
         if (stages.remove(stage)) {
@@ -129,12 +153,16 @@ public final class StageScheduler {
     }
 
     private void runWaitingStages() {
-        isRoundScheduled = false;
         if (backloggedStages.isEmpty()) {
             sendPacer.startBatch(loop.nowNanos(), publisher.subscriberCount());
         }
-        List<Stage> runnableStages = List.copyOf(areAllStagesWoken ? stages : wokenStages);
+        boolean runsAll = areAllStagesWoken;
         areAllStagesWoken = false;
+        List<IdleGroup> runnableGroups = List.copyOf(runsAll ? idleGroups.values() : wokenGroups);
+        wokenGroups.clear();
+        isRoundScheduled = false;
+        runnableGroups.forEach(IdleGroup::advance);
+        List<Stage> runnableStages = List.copyOf(runsAll ? activeStages : wokenStages);
         wokenStages.clear();
         for (Stage stage : runnableStages) {
             if (!backloggedStages.contains(stage)) {
@@ -170,6 +198,37 @@ public final class StageScheduler {
         openStepCount += (stage.isInStep() ? 1 : 0) - (wasInStep ? 1 : 0);
         if (outcome == Stage.Outcome.YIELDED) {
             backloggedStages.add(stage);
+        } else if (stage.completedCut() > startCut && stage.countIdleCuts() >= MIN_IDLE_CUT_COUNT) {
+            tryDeactivate(stage);
+        }
+    }
+
+    private void tryDeactivate(Stage stage) {
+        Set<ProgressSource> sources = new LinkedHashSet<>();
+        LongSet storageIds = new LongOpenHashSet();
+        if (wokenStages.contains(stage)
+                || stage.hasMergedCutsAhead(cluster.metadata())
+                || !stage.collectSources(sources, storageIds)) {
+            return;
+        }
+        IdleGroup group = idleGroups.computeIfAbsent(
+                sources, _ -> new IdleGroup(this, cluster, sources, publisher.createWatermark(stage.completedCut())));
+        if (group.watermark().getCut() == stage.completedCut()) {
+            group.addStage(stage, storageIds);
+            stage.joinIdleGroup(group);
+            activeStages.remove(stage);
+        }
+    }
+
+    private void activate(Stage stage) {
+        IdleGroup group = stage.idleGroup();
+        if (group != null) {
+            // The stage attaches to the shards' reader before the group may close it.
+            stage.leaveIdleGroup();
+            activeStages.add(stage);
+            if (group.removeStage(stage)) {
+                idleGroups.remove(group.sources());
+            }
         }
     }
 

@@ -23,9 +23,14 @@ public final class CacheBudget {
         return missCount.sum();
     }
 
+    /** Returns what one cache may use whatever the others do. */
+    long getGuaranteedBytes() {
+        return capacityBytes / cacheCount;
+    }
+
     /** Returns the capacity of a cache that has reported {@code reportedBytes} through {@link #addUsedBytes}. */
     long computeLimitBytes(long reportedBytes) {
-        return Math.max(capacityBytes / cacheCount, capacityBytes - (usedBytes.get() - reportedBytes));
+        return Math.max(getGuaranteedBytes(), capacityBytes - (usedBytes.get() - reportedBytes));
     }
 
     void addUsedBytes(long byteCount) {

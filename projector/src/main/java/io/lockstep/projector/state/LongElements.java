@@ -3,10 +3,8 @@ package io.lockstep.projector.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -19,175 +17,132 @@ final class LongElements {
     private static final int PREFIX_BYTES = 1 << 10;
     private static final int DIGEST_BYTES = 32;
     private static final int CHUNK_BYTES = 128 << 10;
+
     static final int REFERENCE_BYTES = PREFIX_BYTES + DIGEST_BYTES;
 
     private final StageState state;
-    private final StateTable<Header> headers;
-    private final StateTable<Chunk> chunks;
-    private long readBytes;
 
-    LongElements(StageState state, StateTable<Header> headers, StateTable<Chunk> chunks) {
+    /** From a digest to the element's length and reference count. */
+    private final StateTable headers;
+
+    /** From a digest and an offset within the element to its bytes. */
+    private final StateTable chunks;
+
+    private final StateRecord header;
+    private final StateRecord chunk;
+
+    /** Starts with the digest of the element that {@link #header} is at. */
+    private final ByteWriter key = new ByteWriter();
+
+    private int elementLength;
+    private long referenceCount;
+
+    LongElements(StageState state, StateTable headers, StateTable chunks) {
         this.state = state;
         this.headers = headers;
         this.chunks = chunks;
+        header = state.createCursor();
+        chunk = state.createCursor();
     }
 
-    /** Returns the size of all chunks that have been read. */
-    long getReadBytes() {
-        return readBytes;
+    static boolean isLong(int length) {
+        return length > MAX_INLINE_BYTES || length == REFERENCE_BYTES;
     }
 
-    /** Returns what a node holds for {@code element}: itself, or a reference that it must {@link #release}. */
-    byte[] store(byte[] element) {
-        if (element.length <= MAX_INLINE_BYTES && element.length != REFERENCE_BYTES) {
-            return element;
-        }
-        state.checkLongValuesSupported();
-        byte[] digest = StateTable.computeDigest(element);
-        Header header = headers.get(digest);
-        if (header.referenceCount++ == 0) {
-            header.length = element.length;
-            for (int offset = 0; offset < element.length; offset += CHUNK_BYTES) {
-                setChunk(
-                        digest,
-                        offset,
-                        Arrays.copyOfRange(element, offset, Math.min(element.length, offset + CHUNK_BYTES)));
+    /** Returns a reference to the first {@code length} bytes of {@code element}, which its holder must {@link #release}. */
+    byte[] store(byte[] element, int length) {
+        byte[] reference =
+                Bytes.concat(Arrays.copyOf(element, PREFIX_BYTES), StateTable.computeDigest(element, 0, length));
+        if (!tryLoadHeader(reference, 0)) {
+            elementLength = length;
+            for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
+                chunks.find(toChunkKey(offset), chunk);
+                chunk.setValue(element, offset, Math.min(length - offset, CHUNK_BYTES));
             }
         }
-        header.markDirty();
-        return Bytes.concat(Arrays.copyOf(element, PREFIX_BYTES), digest);
+        setReferenceCount(referenceCount + 1);
+        return reference;
     }
 
-    /** Counts a further holder of a result of {@link #store}. */
-    void retain(byte[] stored) {
-        if (stored.length == REFERENCE_BYTES) {
-            Header header = getHeader(stored, 0);
-            header.referenceCount++;
-            header.markDirty();
+    /** Counts a further holder of the bytes of a node's entry, if they are a reference. */
+    void retain(byte[] array, int offset, int length) {
+        if (length == REFERENCE_BYTES) {
+            loadHeader(array, offset);
+            setReferenceCount(referenceCount + 1);
         }
     }
 
-    void release(byte[] array, int referenceOffset) {
-        Header header = getHeader(array, referenceOffset);
-        if (--header.referenceCount == 0) {
-            for (int offset = 0; offset < header.length; offset += CHUNK_BYTES) {
-                setChunk(header.keyBytes(), offset, Chunk.NO_BYTES);
-            }
+    /** Reverses {@link #retain}. */
+    void release(byte[] array, int offset, int length) {
+        if (length == REFERENCE_BYTES) {
+            loadHeader(array, offset);
+            setReferenceCount(referenceCount - 1);
         }
-        header.markDirty();
     }
 
-    byte[] readElement(byte[] array, int referenceOffset) {
-        Header header = getHeader(array, referenceOffset);
-        ByteBuffer element = ByteBuffer.wrap(new byte[header.length]);
-        while (element.hasRemaining()) {
-            element.put(readChunk(header, element.position()));
+    void copyElement(byte[] array, int referenceOffset, ByteWriter output) {
+        loadHeader(array, referenceOffset);
+        output.reserve(elementLength);
+        for (int offset = 0; offset < elementLength; offset += CHUNK_BYTES) {
+            output.writeBytes(readChunk(offset));
         }
-        return element.array();
     }
 
-    /** Compares the referenced element with {@code other}, and reads only as far as they are equal. */
-    int compare(byte[] array, int referenceOffset, byte[] other) {
+    /** Compares the referenced element with the first bytes of {@code other}, and reads only as far as they are equal. */
+    int compare(byte[] array, int referenceOffset, byte[] other, int otherLength) {
         state.checkLongValuesSupported();
         int comparison = Arrays.compareUnsigned(
-                array, referenceOffset, referenceOffset + PREFIX_BYTES, other, 0, Math.min(other.length, PREFIX_BYTES));
+                array, referenceOffset, referenceOffset + PREFIX_BYTES, other, 0, Math.min(otherLength, PREFIX_BYTES));
         if (comparison != 0) {
             return comparison;
         }
-        Header header = getHeader(array, referenceOffset);
-        for (int offset = 0; offset < header.length && comparison == 0; offset += CHUNK_BYTES) {
-            byte[] chunk = readChunk(header, offset);
+        loadHeader(array, referenceOffset);
+        for (int offset = 0; offset < elementLength && comparison == 0; offset += CHUNK_BYTES) {
+            byte[] bytes = readChunk(offset);
             comparison = Arrays.compareUnsigned(
-                    chunk, 0, chunk.length, other, offset, Math.min(other.length, offset + chunk.length));
+                    bytes, 0, bytes.length, other, offset, Math.min(otherLength, offset + bytes.length));
         }
-        return comparison != 0 ? comparison : header.length - other.length;
+        return comparison != 0 ? comparison : elementLength - otherLength;
     }
 
-    private Header getHeader(byte[] array, int referenceOffset) {
+    private void loadHeader(byte[] array, int referenceOffset) {
+        checkState(tryLoadHeader(array, referenceOffset), "a referenced element is missing");
+    }
+
+    private boolean tryLoadHeader(byte[] array, int referenceOffset) {
         state.checkLongValuesSupported();
-        Header header = headers.get(
-                Arrays.copyOfRange(array, referenceOffset + PREFIX_BYTES, referenceOffset + REFERENCE_BYTES));
-        checkState(header.referenceCount > 0, "a referenced element is missing");
-        return header;
+        key.reset();
+        key.writeBytes(array, referenceOffset + PREFIX_BYTES, DIGEST_BYTES);
+        headers.find(key, header);
+        ByteReader value = header.readValue();
+        elementLength = header.isEmpty() ? 0 : value.readVarInt();
+        referenceCount = header.isEmpty() ? 0 : value.readVarLong();
+        return referenceCount > 0;
     }
 
-    private byte[] readChunk(Header header, int offset) {
-        byte[] bytes = chunks.peek(toChunkKey(header.keyBytes(), offset)).bytes;
-        checkState(bytes.length > 0, "an element of %s bytes lacks its chunk at offset %s", header.length, offset);
-        readBytes += bytes.length;
+    private void setReferenceCount(long count) {
+        ByteWriter value = new ByteWriter();
+        if (count > 0) {
+            value.writeVarInt(elementLength);
+            value.writeVarLong(count);
+        }
+        header.setValue(value);
+        for (int offset = 0; count == 0 && offset < elementLength; offset += CHUNK_BYTES) {
+            chunks.find(toChunkKey(offset), chunk);
+            chunk.resize(0);
+        }
+    }
+
+    private byte[] readChunk(int offset) {
+        byte[] bytes = chunks.copyValue(toChunkKey(offset));
+        checkState(bytes.length > 0, "an element of %s bytes lacks its chunk at offset %s", elementLength, offset);
+        state.countLoadedBytes(bytes.length);
         return bytes;
     }
 
-    private void setChunk(byte[] digest, int offset, byte[] bytes) {
-        Chunk chunk = chunks.get(toChunkKey(digest, offset));
-        chunk.bytes = bytes;
-        chunk.markDirty();
-    }
-
-    private static byte[] toChunkKey(byte[] digest, int offset) {
-        return Bytes.concat(digest, Ints.toByteArray(offset));
-    }
-
-    /** Stored under an element's digest. */
-    static final class Header extends StateEntry {
-        private int length;
-        private long referenceCount;
-
-        Header(StateTable<?> table, byte[] key) {
-            super(table, key);
-        }
-
-        @Override
-        protected boolean isEmpty() {
-            return referenceCount == 0;
-        }
-
-        @Override
-        protected void write(ByteWriter output) {
-            output.writeVarInt(length);
-            output.writeVarLong(referenceCount);
-        }
-
-        @Override
-        protected void read(ByteReader input) {
-            length = input.readVarInt();
-            referenceCount = input.readVarLong();
-        }
-
-        @Override
-        protected int estimateBytes() {
-            return 16;
-        }
-    }
-
-    /** Stored under an element's digest and the offset within it. */
-    static final class Chunk extends StateEntry {
-        private static final byte[] NO_BYTES = {};
-
-        private byte[] bytes = NO_BYTES;
-
-        Chunk(StateTable<?> table, byte[] key) {
-            super(table, key);
-        }
-
-        @Override
-        protected boolean isEmpty() {
-            return bytes.length == 0;
-        }
-
-        @Override
-        protected void write(ByteWriter output) {
-            output.writeBytes(bytes);
-        }
-
-        @Override
-        protected void read(ByteReader input) {
-            bytes = input.readBytes(input.remaining());
-        }
-
-        @Override
-        protected int estimateBytes() {
-            return 24 + bytes.length;
-        }
+    private ByteWriter toChunkKey(int offset) {
+        key.setSize(DIGEST_BYTES);
+        key.writeInt(offset);
+        return key;
     }
 }

@@ -1,73 +1,102 @@
 package io.lockstep.projector.state;
 
-import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.Arrays;
 
 /**
- * A B+tree node of a {@link SortedMultiset}. A leaf maps elements to weights. An inner node maps the lower bound of each
- * child to its id; the first bound is never compared. Elements share one array, which the collector need not trace.
+ * A cursor at a B+tree node of a {@link SortedMultiset}. A leaf maps elements to weights. An inner node maps the lower
+ * bound of each child to its id; the first bound is never compared. An empty value is a leaf without entries.
+ *
+ * <pre>
+ * in memory  total weight (8), last node id (8), entry count (2), is leaf (1), (end offset (4), value (8))*, elements
+ * stored     is leaf, total weight, last node id, entry count, (length, value)*, all as varints; elements
+ * </pre>
+ *
+ * The total weight and the last node id are used in the root only.
  */
-final class MultisetNode extends StateEntry {
+final class MultisetNode {
+    static final ValueFormat FORMAT = new Format();
+
     private static final int MAX_ENTRY_COUNT = 96;
     private static final int MIN_SPLIT_ENTRY_COUNT = 4;
     private static final int MAX_ELEMENT_BYTES = 4 << 10;
-    private static final byte[] NO_BYTES = {};
-    private static final int[] NO_OFFSETS = {};
-    private static final long[] NO_VALUES = {};
+    private static final int LAST_NODE_ID_OFFSET = 8;
+    private static final int COUNT_OFFSET = 16;
+    private static final int IS_LEAF_OFFSET = 18;
+    private static final int HEADER_BYTES = 19;
+    private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
 
-    long[] values = NO_VALUES;
-    int size;
-    boolean isLeaf = true;
+    private final StateRecord record;
+    private final LongElements longElements;
 
-    /** Used in the root only. */
-    long totalWeight;
-
-    /** Used in the root only. */
-    long lastNodeId;
-
-    private byte[] elements = NO_BYTES;
-    private int[] endOffsets = NO_OFFSETS;
-
-    MultisetNode(StateTable<?> table, byte[] key) {
-        super(table, key);
+    MultisetNode(StageState state) {
+        record = state.createCursor();
+        longElements = state.longElements();
     }
 
-    byte[] copyElement(int index) {
-        return isReference(index) ? getLongElements().readElement(elements, getStartOffset(index)) : copyStored(index);
+    StateRecord record() {
+        return record;
     }
 
-    /** Returns the entry at {@code index} for {@link #insert} into another node. */
-    byte[] shareStored(int index) {
-        byte[] stored = copyStored(index);
-        getLongElements().retain(stored);
-        return stored;
+    byte[] bytes() {
+        return record.bytes();
     }
 
-    /** Returns whether the entry at {@code index} refers to one of the {@link LongElements}. */
-    boolean isReference(int index) {
-        return endOffsets[index] - getStartOffset(index) == LongElements.REFERENCE_BYTES;
+    int size() {
+        return record.isEmpty() ? 0 : ByteArrays.getChar(bytes(), record.valueOffset() + COUNT_OFFSET);
     }
 
-    LongElements getLongElements() {
-        return table.state().longElements();
+    boolean isLeaf() {
+        return record.isEmpty() || bytes()[record.valueOffset() + IS_LEAF_OFFSET] != 0;
     }
 
-    private byte[] copyStored(int index) {
-        return Arrays.copyOfRange(elements, getStartOffset(index), endOffsets[index]);
+    long getTotalWeight() {
+        return record.isEmpty() ? 0 : ByteArrays.getLong(bytes(), record.valueOffset());
+    }
+
+    void setTotalWeight(long weight) {
+        record.markDirty();
+        ByteArrays.setLong(bytes(), record.valueOffset(), weight);
+    }
+
+    long allocateNodeId() {
+        record.markDirty();
+        long nodeId = ByteArrays.getLong(bytes(), record.valueOffset() + LAST_NODE_ID_OFFSET) + 1;
+        ByteArrays.setLong(bytes(), record.valueOffset() + LAST_NODE_ID_OFFSET, nodeId);
+        return nodeId;
+    }
+
+    long getValue(int index) {
+        return ByteArrays.getLong(bytes(), getEntryOffset(index) + Integer.BYTES);
+    }
+
+    void setValue(int index, long value) {
+        record.markDirty();
+        ByteArrays.setLong(bytes(), getEntryOffset(index) + Integer.BYTES, value);
+    }
+
+    /** Returns the offset in {@link #bytes} of an element, or of its reference to one of the {@link LongElements}. */
+    int getElementOffset(int index) {
+        return getEntryOffset(size()) + sumElementLengths(index);
+    }
+
+    int getElementLength(int index) {
+        return sumElementLengths(index + 1) - sumElementLengths(index);
     }
 
     /** Searches the entries from {@code fromIndex} on, with the result of {@link Arrays#binarySearch}. */
-    int search(int fromIndex, byte[] element) {
+    int search(int fromIndex, byte[] element, int elementLength) {
         int low = fromIndex;
-        int high = size - 1;
+        int high = size() - 1;
+        int elementsOffset = getEntryOffset(high + 1);
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int comparison = isReference(middle)
-                    ? getLongElements().compare(elements, getStartOffset(middle), element)
-                    : Arrays.compareUnsigned(
-                            elements, getStartOffset(middle), endOffsets[middle], element, 0, element.length);
+            int start = elementsOffset + sumElementLengths(middle);
+            int end = elementsOffset + sumElementLengths(middle + 1);
+            int comparison = end - start == LongElements.REFERENCE_BYTES
+                    ? longElements.compare(bytes(), start, element, elementLength)
+                    : Arrays.compareUnsigned(bytes(), start, end, element, 0, elementLength);
             if (comparison == 0) {
                 return middle;
             } else if (comparison < 0) {
@@ -79,108 +108,134 @@ final class MultisetNode extends StateEntry {
         return -low - 1;
     }
 
-    int findChildIndex(byte[] element) {
-        int index = search(1, element);
+    int findChildIndex(byte[] element, int elementLength) {
+        int index = search(1, element, elementLength);
         return index >= 0 ? index : -index - 2;
     }
 
-    void insert(int index, byte[] element, long value) {
-        int start = getStartOffset(index);
-        int usedBytes = getStartOffset(size);
-        if (size == values.length) {
-            values = Arrays.copyOf(values, size + size / 4 + 1);
-            endOffsets = Arrays.copyOf(endOffsets, values.length);
+    void insert(int index, byte[] source, int sourceOffset, int length, long value) {
+        int size = size();
+        int oldLength = Math.max(record.valueLength(), HEADER_BYTES);
+        boolean isNew = record.isEmpty();
+        record.resize(oldLength + ENTRY_BYTES + length);
+        if (isNew) {
+            writeHeader(bytes(), record.valueOffset(), 0, 0, true);
         }
-        elements = Bytes.ensureCapacity(elements, usedBytes + element.length, usedBytes / 4);
-        System.arraycopy(elements, start, elements, start + element.length, usedBytes - start);
-        System.arraycopy(element, 0, elements, start, element.length);
-        System.arraycopy(values, index, values, index + 1, size - index);
-        for (int i = size; i > index; i--) {
-            endOffsets[i] = endOffsets[i - 1] + element.length;
-        }
-        endOffsets[index] = start + element.length;
-        values[index] = value;
-        size++;
+        byte[] bytes = bytes();
+        int entryOffset = getEntryOffset(index);
+        int precedingLength = sumElementLengths(index);
+        int start = getEntryOffset(size) + precedingLength;
+        System.arraycopy(bytes, start, bytes, start + ENTRY_BYTES + length, record.valueOffset() + oldLength - start);
+        System.arraycopy(bytes, entryOffset, bytes, entryOffset + ENTRY_BYTES, start - entryOffset);
+        System.arraycopy(source, sourceOffset, bytes, start + ENTRY_BYTES, length);
+        ByteArrays.setInt(bytes, entryOffset, precedingLength);
+        ByteArrays.setLong(bytes, entryOffset + Integer.BYTES, value);
+        setSize(size + 1, index, length);
     }
 
     void remove(int index) {
-        int start = getStartOffset(index);
-        int end = endOffsets[index];
-        if (isReference(index)) {
-            getLongElements().release(elements, start);
-        }
-        System.arraycopy(elements, end, elements, start, getStartOffset(size) - end);
-        size--;
-        System.arraycopy(values, index + 1, values, index, size - index);
-        for (int i = index; i < size; i++) {
-            endOffsets[i] = endOffsets[i + 1] - (end - start);
-        }
+        int size = size();
+        int start = getElementOffset(index);
+        int length = getElementLength(index);
+        longElements.release(bytes(), start, length);
+        record.markDirty();
+        byte[] bytes = bytes();
+        int entryOffset = getEntryOffset(index);
+        int tailLength = record.valueOffset() + record.valueLength() - start - length;
+        System.arraycopy(bytes, entryOffset + ENTRY_BYTES, bytes, entryOffset, start - entryOffset - ENTRY_BYTES);
+        System.arraycopy(bytes, start + length, bytes, start - ENTRY_BYTES, tailLength);
+        setSize(size - 1, index, -length);
+        record.resize(size == 1 ? 0 : record.valueLength() - ENTRY_BYTES - length);
     }
 
     boolean needsSplit() {
-        return size > MAX_ENTRY_COUNT || (size >= MIN_SPLIT_ENTRY_COUNT && getStartOffset(size) > MAX_ELEMENT_BYTES);
+        int size = size();
+        return size > MAX_ENTRY_COUNT || (size >= MIN_SPLIT_ENTRY_COUNT && sumElementLengths(size) > MAX_ELEMENT_BYTES);
     }
 
     /** Moves the entries from {@code fromIndex} on to the empty node {@code target}. */
     void moveTail(int fromIndex, MultisetNode target) {
-        int start = getStartOffset(fromIndex);
-        target.isLeaf = isLeaf;
-        target.size = size - fromIndex;
-        target.elements = Arrays.copyOfRange(elements, start, getStartOffset(size));
-        target.values = Arrays.copyOfRange(values, fromIndex, size);
-        target.endOffsets = new int[target.size];
-        Arrays.setAll(target.endOffsets, i -> endOffsets[fromIndex + i] - start);
-        size = fromIndex;
-        elements = Arrays.copyOf(elements, start);
-        values = Arrays.copyOf(values, size);
-        endOffsets = Arrays.copyOf(endOffsets, size);
-        markDirty();
-        target.markDirty();
+        int movedCount = size() - fromIndex;
+        int keptLength = sumElementLengths(fromIndex);
+        int movedLength = sumElementLengths(size()) - keptLength;
+        target.record.resize(HEADER_BYTES + movedCount * ENTRY_BYTES + movedLength);
+        writeHeader(target.bytes(), target.record.valueOffset(), 0, 0, isLeaf());
+        System.arraycopy(
+                bytes(), getEntryOffset(fromIndex), target.bytes(), target.getEntryOffset(0), movedCount * ENTRY_BYTES);
+        System.arraycopy(
+                bytes(), getElementOffset(fromIndex), target.bytes(), target.getEntryOffset(movedCount), movedLength);
+        target.setSize(movedCount, 0, -keptLength);
+        record.markDirty();
+        System.arraycopy(bytes(), getElementOffset(0), bytes(), getEntryOffset(fromIndex), keptLength);
+        setSize(fromIndex, fromIndex, 0);
+        record.resize(HEADER_BYTES + fromIndex * ENTRY_BYTES + keptLength);
+        record.trimCapacity();
     }
 
-    @Override
-    protected boolean isEmpty() {
-        return size == 0;
+    void markInner() {
+        record.markDirty();
+        bytes()[record.valueOffset() + IS_LEAF_OFFSET] = 0;
     }
 
-    @Override
-    protected void write(ByteWriter output) {
-        output.writeBoolean(isLeaf);
-        output.writeVarLong(totalWeight);
-        output.writeVarLong(lastNodeId);
-        output.writeVarInt(size);
-        for (int i = 0; i < size; i++) {
-            output.writeVarInt(endOffsets[i] - getStartOffset(i));
-            output.writeVarLong(values[i]);
+    private int getEntryOffset(int index) {
+        return record.valueOffset() + HEADER_BYTES + index * ENTRY_BYTES;
+    }
+
+    private int sumElementLengths(int entryCount) {
+        return entryCount == 0 ? 0 : ByteArrays.getInt(bytes(), getEntryOffset(entryCount - 1));
+    }
+
+    /** Sets the entry count, and adds {@code shift} to the end offsets from {@code fromIndex} on. */
+    private void setSize(int size, int fromIndex, int shift) {
+        byte[] bytes = bytes();
+        ByteArrays.setChar(bytes, record.valueOffset() + COUNT_OFFSET, size);
+        for (int offset = getEntryOffset(fromIndex), end = getEntryOffset(size); offset < end; offset += ENTRY_BYTES) {
+            ByteArrays.setInt(bytes, offset, ByteArrays.getInt(bytes, offset) + shift);
         }
-        output.writeBytes(elements, 0, getStartOffset(size));
     }
 
-    @Override
-    protected void read(ByteReader input) {
-        isLeaf = input.readBoolean();
-        totalWeight = input.readVarLong();
-        lastNodeId = input.readVarLong();
-        size = input.readVarInt();
-        endOffsets = new int[size];
-        values = new long[size];
-        for (int i = 0; i < size; i++) {
-            endOffsets[i] = getStartOffset(i) + input.readVarInt();
-            values[i] = input.readVarLong();
+    private static void writeHeader(byte[] bytes, int offset, long totalWeight, long lastNodeId, boolean isLeaf) {
+        ByteArrays.setLong(bytes, offset, totalWeight);
+        ByteArrays.setLong(bytes, offset + LAST_NODE_ID_OFFSET, lastNodeId);
+        bytes[offset + IS_LEAF_OFFSET] = (byte) (isLeaf ? 1 : 0);
+    }
+
+    private static final class Format implements ValueFormat {
+        @Override
+        public void decode(ByteReader stored, ByteWriter output) {
+            boolean isLeaf = stored.readBoolean();
+            long totalWeight = stored.readVarLong();
+            long lastNodeId = stored.readVarLong();
+            int size = stored.readVarInt();
+            int elementsOffset = HEADER_BYTES + size * ENTRY_BYTES;
+            byte[] bytes = output.reserve(elementsOffset);
+            writeHeader(bytes, 0, totalWeight, lastNodeId, isLeaf);
+            ByteArrays.setChar(bytes, COUNT_OFFSET, size);
+            int endOffset = 0;
+            for (int offset = HEADER_BYTES; offset < elementsOffset; offset += ENTRY_BYTES) {
+                endOffset += stored.readVarInt();
+                ByteArrays.setInt(bytes, offset, endOffset);
+                ByteArrays.setLong(bytes, offset + Integer.BYTES, stored.readVarLong());
+            }
+            output.setSize(elementsOffset);
+            output.writeBytes(stored.array(), stored.skip(endOffset), endOffset);
         }
-        elements = input.readBytes(getStartOffset(size));
-    }
 
-    @Override
-    protected int estimateBytes() {
-        return 96 + values.length * (Long.BYTES + Integer.BYTES) + elements.length;
-    }
-
-    byte[] elements() {
-        return elements;
-    }
-
-    int getStartOffset(int index) {
-        return index == 0 ? 0 : endOffsets[index - 1];
+        @Override
+        public void encode(byte[] page, int valueOffset, ByteWriter output) {
+            int size = ByteArrays.getChar(page, valueOffset + COUNT_OFFSET);
+            output.writeByte(page[valueOffset + IS_LEAF_OFFSET]);
+            output.writeVarLong(ByteArrays.getLong(page, valueOffset));
+            output.writeVarLong(ByteArrays.getLong(page, valueOffset + LAST_NODE_ID_OFFSET));
+            output.writeVarInt(size);
+            int elementsOffset = valueOffset + HEADER_BYTES + size * ENTRY_BYTES;
+            int endOffset = 0;
+            for (int offset = valueOffset + HEADER_BYTES; offset < elementsOffset; offset += ENTRY_BYTES) {
+                output.writeVarInt(ByteArrays.getInt(page, offset) - endOffset);
+                output.writeVarLong(ByteArrays.getLong(page, offset + Integer.BYTES));
+                endOffset = ByteArrays.getInt(page, offset);
+            }
+            output.writeBytes(page, elementsOffset, endOffset);
+        }
     }
 }

@@ -2,179 +2,243 @@ package io.lockstep.projector.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Longs;
-import java.util.Arrays;
+import io.lockstep.runtime.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Byte strings with positive weights, in unsigned order. It is a B+tree of state entries, so a small multiset costs one
- * point lookup and a large one never has to fit in memory. An instance is valid until the end of the current slice.
+ * For each key, byte strings with positive weights, in unsigned order. Each is a B+tree of state records, so a small
+ * multiset costs one point lookup and a large one never has to fit in memory. No key may be a prefix of another.
+ *
+ * <p>The methods apply to the multiset of the last {@link #select}. A successful seek sets the current element, which
+ * outlives a slice but not a modification. An element parameter is the first {@code length} bytes of its array.
  */
 public final class SortedMultiset {
     private static final byte[] MIN_ELEMENT = {};
+    private static final long ROOT_ID = 0;
 
-    private final StateTable<MultisetNode> nodes;
-    private final byte[] key;
-    private final MultisetNode root;
+    private final StageState state;
+    private final StateTable nodes;
+    private final ByteWriter rootKey = new ByteWriter();
+    private final ByteWriter nodeKey = new ByteWriter();
+    private final ByteWriter lastElement = new ByteWriter();
 
-    SortedMultiset(StateTable<MultisetNode> nodes, byte[] key) {
-        this.nodes = nodes;
-        this.key = key;
-        this.root = nodes.get(key);
+    /** A cursor for each level, starting with the root. */
+    private final List<MultisetNode> path = new ArrayList<>();
+
+    private final MultisetNode sibling;
+    private MultisetNode leaf;
+    private long leafId;
+    private int leafIndex;
+
+    public SortedMultiset(StageState state) {
+        this.state = state;
+        nodes = state.createTable(MultisetNode.FORMAT);
+        sibling = new MultisetNode(state);
+        leaf = getCursor(0);
     }
 
-    /** Points at one element. It may outlive a slice, but not a modification of the multiset. */
-    public final class Cursor {
-        private final MultisetNode leaf;
-        private int index;
-
-        private Cursor(MultisetNode leaf, int index) {
-            this.leaf = leaf;
-            this.index = index;
-        }
-
-        public byte[] element() {
-            return leaf.copyElement(index);
-        }
-
-        /** Returns the array that holds the element from {@link #elementOffset} on. It must not be modified. */
-        public byte[] elementArray() {
-            return leaf.isReference(index) ? element() : leaf.elements();
-        }
-
-        public int elementOffset() {
-            return leaf.isReference(index) ? 0 : leaf.getStartOffset(index);
-        }
-
-        public long weight() {
-            return leaf.values[index];
-        }
-
-        /** Returns a cursor at the next element, or null at the end. This cursor must not be used afterwards. */
-        public @Nullable Cursor advance() {
-            if (index + 1 < leaf.size) {
-                index++;
-                return this;
-            }
-            return findHigher(element());
-        }
+    /** Selects the multiset of {@code key}, which it passes to {@link StateTable#shortenKey}. */
+    public SortedMultiset select(ByteWriter key) {
+        nodes.shortenKey(key, 0);
+        rootKey.reset();
+        rootKey.writeBytes(key.array(), 0, key.size());
+        path.getFirst().record().invalidate();
+        return this;
     }
 
-    public long totalWeight() {
-        return root.totalWeight;
+    public long getTotalWeight() {
+        return getRoot().getTotalWeight();
     }
 
-    public long getWeight(byte[] element) {
-        Cursor cursor = findCeiling(element);
-        return cursor != null && Arrays.equals(cursor.element(), element) ? cursor.weight() : 0;
+    public long findWeight(byte[] element, int length) {
+        MultisetNode node = getRoot();
+        for (int depth = 1; !node.isLeaf(); depth++) {
+            node = loadNode(node.getValue(node.findChildIndex(element, length)), getCursor(depth));
+        }
+        int index = node.search(0, element, length);
+        return index < 0 ? 0 : node.getValue(index);
     }
 
-    /** Adds a non-zero {@code weight} to that of {@code element}. The sum must not be negative. */
-    public void add(byte[] element, long weight) {
-        addBelow(root, element, weight);
-        root.totalWeight += weight;
-        if (root.size == 0) {
-            root.isLeaf = true;
-        } else if (root.needsSplit()) {
-            long childId = ++root.lastNodeId;
-            MultisetNode child = getNode(childId);
+    public long add(ByteWriter element, long weight) {
+        return add(element.array(), element.size(), weight);
+    }
+
+    /** Adds a non-zero {@code weight} to that of {@code element}, and returns the sum, which must not be negative. */
+    public long add(byte[] element, int length, long weight) {
+        MultisetNode root = getRoot();
+        long newWeight = addBelow(0, element, length, weight);
+        if (root.size() > 0) {
+            root.setTotalWeight(root.getTotalWeight() + weight);
+        }
+        if (root.needsSplit()) {
+            long childId = root.allocateNodeId();
+            MultisetNode child = loadNode(childId, getCursor(1));
             root.moveTail(0, child);
-            root.isLeaf = false;
-            root.insert(0, MIN_ELEMENT, childId);
+            root.markInner();
+            root.insert(0, MIN_ELEMENT, 0, 0, childId);
             splitChild(root, 0, child);
         }
-        root.markDirty();
+        return newWeight;
     }
 
-    public @Nullable Cursor findFirst() {
-        return findCeiling(MIN_ELEMENT);
+    public boolean seekFirst() {
+        return seekCeiling(MIN_ELEMENT, 0);
     }
 
-    public @Nullable Cursor findLast() {
-        return findBefore(root, null);
+    public boolean seekLast() {
+        return seekBefore(getRoot(), ROOT_ID, 0, null, 0);
     }
 
-    public @Nullable Cursor findCeiling(byte[] bound) {
-        return findAfter(root, bound, true);
+    public boolean seekCeiling(byte[] bound, int length) {
+        return seekAfter(getRoot(), ROOT_ID, 0, bound, length, true);
     }
 
-    public @Nullable Cursor findHigher(byte[] bound) {
-        return findAfter(root, bound, false);
+    public boolean seekHigher(byte[] bound, int length) {
+        return seekAfter(getRoot(), ROOT_ID, 0, bound, length, false);
     }
 
-    public @Nullable Cursor findLower(byte[] bound) {
-        return findBefore(root, bound);
+    public boolean seekLower(byte[] bound, int length) {
+        return seekBefore(getRoot(), ROOT_ID, 0, bound, length);
     }
 
-    private void addBelow(MultisetNode node, byte[] element, long weight) {
-        if (node.isLeaf) {
-            addToLeaf(node, element, weight);
-            return;
+    public boolean seekNext() {
+        if (leafIndex + 1 < getLeaf().size()) {
+            leafIndex++;
+            return true;
         }
-        int index = node.findChildIndex(element);
-        MultisetNode child = getNode(node.values[index]);
-        addBelow(child, element, weight);
-        if (child.size == 0) {
+        if (leafId == ROOT_ID) {
+            return false;
+        }
+        copyElement(lastElement);
+        boolean isFound = seekHigher(lastElement.array(), lastElement.size());
+        lastElement.resetAndTrim();
+        return isFound;
+    }
+
+    /** Returns the weight of the current element. */
+    public long getWeight() {
+        return getLeaf().getValue(leafIndex);
+    }
+
+    /** Appends the current element to {@code output}. */
+    public void copyElement(ByteWriter output) {
+        int offset = getLeaf().getElementOffset(leafIndex);
+        int length = leaf.getElementLength(leafIndex);
+        if (length == LongElements.REFERENCE_BYTES) {
+            state.longElements().copyElement(leaf.bytes(), offset, output);
+        } else {
+            output.writeBytes(leaf.bytes(), offset, length);
+        }
+    }
+
+    private long addBelow(int depth, byte[] element, int length, long weight) {
+        MultisetNode node = path.get(depth);
+        if (node.isLeaf()) {
+            return addToLeaf(node, element, length, weight);
+        }
+        int index = node.findChildIndex(element, length);
+        MultisetNode child = loadNode(node.getValue(index), getCursor(depth + 1));
+        long newWeight = addBelow(depth + 1, element, length, weight);
+        if (child.size() == 0) {
             // Only empty nodes are removed: merging sparse ones would dirty their neighbours too.
             node.remove(index);
-            node.markDirty();
         } else if (child.needsSplit()) {
             splitChild(node, index, child);
         }
+        return newWeight;
     }
 
-    private static void addToLeaf(MultisetNode leaf, byte[] element, long weight) {
-        int index = leaf.search(0, element);
-        long oldWeight = index >= 0 ? leaf.values[index] : 0;
+    private long addToLeaf(MultisetNode node, byte[] element, int length, long weight) {
+        int index = node.search(0, element, length);
+        long oldWeight = index >= 0 ? node.getValue(index) : 0;
         checkState(
                 weight != 0 && oldWeight + weight >= 0, "cannot add weight %s to multiplicity %s", weight, oldWeight);
-        if (index < 0) {
-            leaf.insert(-index - 1, leaf.getLongElements().store(element), weight);
-        } else if (oldWeight + weight == 0) {
-            leaf.remove(index);
+        if (oldWeight + weight == 0) {
+            node.remove(index);
+        } else if (index >= 0) {
+            node.setValue(index, oldWeight + weight);
+        } else if (LongElements.isLong(length)) {
+            node.insert(
+                    -index - 1, state.longElements().store(element, length), 0, LongElements.REFERENCE_BYTES, weight);
         } else {
-            leaf.values[index] += weight;
+            node.insert(-index - 1, element, 0, length, weight);
         }
-        leaf.markDirty();
+        return oldWeight + weight;
     }
 
     private void splitChild(MultisetNode parent, int index, MultisetNode child) {
-        long siblingId = ++root.lastNodeId;
-        MultisetNode sibling = getNode(siblingId);
-        child.moveTail(child.size / 2, sibling);
-        parent.insert(index + 1, sibling.shareStored(0), siblingId);
-        parent.markDirty();
+        long siblingId = getRoot().allocateNodeId();
+        child.moveTail(child.size() / 2, loadNode(siblingId, sibling));
+        int offset = sibling.getElementOffset(0);
+        int length = sibling.getElementLength(0);
+        state.longElements().retain(sibling.bytes(), offset, length);
+        parent.insert(index + 1, sibling.bytes(), offset, length, siblingId);
     }
 
-    private @Nullable Cursor findAfter(MultisetNode node, byte[] bound, boolean isInclusive) {
-        if (node.isLeaf) {
-            int found = node.search(0, bound);
-            int index = found < 0 ? -found - 1 : isInclusive ? found : found + 1;
-            return index < node.size ? new Cursor(node, index) : null;
+    private boolean seekAfter(
+            MultisetNode node, long nodeId, int depth, byte[] bound, int length, boolean isInclusive) {
+        if (node.isLeaf()) {
+            int found = node.search(0, bound, length);
+            return setCurrent(node, nodeId, found < 0 ? -found - 1 : isInclusive ? found : found + 1);
         }
-        Cursor cursor = null;
-        for (int index = node.findChildIndex(bound); cursor == null && index < node.size; index++) {
-            cursor = findAfter(getNode(node.values[index]), bound, isInclusive);
+        for (int index = node.findChildIndex(bound, length); index < node.size(); index++) {
+            long childId = node.getValue(index);
+            if (seekAfter(loadNode(childId, getCursor(depth + 1)), childId, depth + 1, bound, length, isInclusive)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean seekBefore(MultisetNode node, long nodeId, int depth, byte @Nullable [] bound, int length) {
+        if (node.isLeaf()) {
+            int found = bound == null ? node.size() : node.search(0, bound, length);
+            return setCurrent(node, nodeId, found < 0 ? -found - 2 : found - 1);
+        }
+        for (int index = bound == null ? node.size() - 1 : node.findChildIndex(bound, length); index >= 0; index--) {
+            long childId = node.getValue(index);
+            if (seekBefore(loadNode(childId, getCursor(depth + 1)), childId, depth + 1, bound, length)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean setCurrent(MultisetNode node, long nodeId, int index) {
+        leaf = node;
+        leafId = nodeId;
+        leafIndex = index;
+        return index >= 0 && index < node.size();
+    }
+
+    private MultisetNode getRoot() {
+        MultisetNode root = path.getFirst();
+        return root.record().isValid() ? root : loadNode(ROOT_ID, root);
+    }
+
+    private MultisetNode getLeaf() {
+        return leaf.record().isValid() ? leaf : loadNode(leafId, leaf);
+    }
+
+    private MultisetNode getCursor(int depth) {
+        if (depth == path.size()) {
+            path.add(new MultisetNode(state));
+        }
+        return path.get(depth);
+    }
+
+    private MultisetNode loadNode(long nodeId, MultisetNode cursor) {
+        if (nodeId == ROOT_ID) {
+            nodes.find(rootKey, cursor.record());
+        } else {
+            nodeKey.reset();
+            nodeKey.writeBytes(rootKey.array(), 0, rootKey.size());
+            nodeKey.writeLong(nodeId);
+            nodes.shortenKey(nodeKey, 0);
+            nodes.find(nodeKey, cursor.record());
         }
         return cursor;
-    }
-
-    private @Nullable Cursor findBefore(MultisetNode node, byte @Nullable [] bound) {
-        if (node.isLeaf) {
-            int found = bound == null ? node.size : node.search(0, bound);
-            int index = found < 0 ? -found - 2 : found - 1;
-            return index >= 0 ? new Cursor(node, index) : null;
-        }
-        Cursor cursor = null;
-        int index = bound == null ? node.size - 1 : node.findChildIndex(bound);
-        for (; cursor == null && index >= 0; index--) {
-            cursor = findBefore(getNode(node.values[index]), bound);
-        }
-        return cursor;
-    }
-
-    private MultisetNode getNode(long nodeId) {
-        return nodes.get(Bytes.concat(key, Longs.toByteArray(nodeId)));
     }
 }

@@ -5,27 +5,24 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The state tables of one stage, and their entries that the store does not have yet. */
+/** The state tables of one stage, the memory of their records, and the records that the store does not have yet. */
 public final class StageState {
-    /** The tables of {@link LongElements} have this number and the next. */
+    /** The tables of {@link LongElements} have this number and the next, and temporary tables have higher ones. */
     private static final int FIRST_SHARED_TABLE_NUMBER = 1 << 24;
 
     private final StateCache cache;
     private final byte[] prefix;
     private final boolean isRecovered;
+    private final RecordArena arena;
+    private final List<StateTable> tables = new ArrayList<>();
+    private final List<StateRecord> cursors = new ArrayList<>();
     private final LongElements longElements;
-    private List<StateEntry> dirtyEntries = new ArrayList<>();
+    private DirtyRecords dirtyRecords = new DirtyRecords(null);
     private @Nullable WriteBack writeBack;
-
-    /** That of {@link #dirtyEntries}. Two values suffice, because one write-back runs at a time. */
-    private byte generation = 1;
-
-    private long dirtyBytes;
-    private long cachedBytes;
-    private int tableCount;
+    private long loadedBytes;
+    private int nextTableNumber;
     private boolean hasInlineLongValues;
 
     /** {@code isRecovered} tells whether the store may already have keys under {@code prefix}. */
@@ -33,10 +30,9 @@ public final class StageState {
         this.cache = cache;
         this.prefix = prefix;
         this.isRecovered = isRecovered;
+        arena = new RecordArena(this, cache);
         longElements = new LongElements(
-                this,
-                createTable(FIRST_SHARED_TABLE_NUMBER, LongElements.Header::new),
-                createTable(FIRST_SHARED_TABLE_NUMBER + 1, LongElements.Chunk::new));
+                this, addTable(FIRST_SHARED_TABLE_NUMBER, 0, null), addTable(FIRST_SHARED_TABLE_NUMBER + 1, 0, null));
     }
 
     /** Declares that the stored state or output may hold long keys and values as release 0.3.0 wrote them. */
@@ -49,59 +45,65 @@ public final class StageState {
         checkState(!hasInlineLongValues, "an earlier release built its state, which cannot hold long values");
     }
 
-    /** Creates the next table. Tables are numbered in creation order, which is therefore part of the stored format. */
-    public <E extends StateEntry> StateTable<E> createTable(BiFunction<StateTable<E>, byte[], E> entryFactory) {
-        return createTable(tableCount++, entryFactory);
+    /**
+     * Creates the next table, whose new values have room for {@code initialCapacity} bytes. Tables are numbered in creation
+     * order, which is therefore part of the stored format.
+     */
+    public StateTable createTable(int initialCapacity) {
+        return addTable(nextTableNumber++, initialCapacity, null);
     }
 
-    private <E extends StateEntry> StateTable<E> createTable(
-            int number, BiFunction<StateTable<E>, byte[], E> entryFactory) {
-        ByteWriter tablePrefix = new ByteWriter();
-        tablePrefix.writeBytes(prefix);
-        tablePrefix.writeVarInt(number);
-        return new StateTable<>(this, tablePrefix.toByteArray(), isRecovered, entryFactory);
+    StateTable createTable(ValueFormat format) {
+        return addTable(nextTableNumber++, 0, format);
     }
 
-    /** Returns a number that grows, within a slice, by the size of the state that is created or read from the store. */
+    /** Creates a table that is empty between steps, and so has no effect on the stored format. */
+    StateTable createTemporaryTable() {
+        return addTable(FIRST_SHARED_TABLE_NUMBER + tables.size(), 0, null);
+    }
+
+    /** Creates a cursor for the tables of this stage, which lives as long as the stage. */
+    public StateRecord createCursor() {
+        cursors.add(new StateRecord(this));
+        return cursors.getLast();
+    }
+
+    /** Returns the total size of the state that has been created or read from the store. */
     public long getLoadedBytes() {
-        return cachedBytes + longElements.getReadBytes();
+        return loadedBytes;
     }
 
     public long dirtyBytes() {
-        return dirtyBytes;
+        return dirtyRecords.estimateWriteBackBytes();
     }
 
-    /**
-     * Starts adding the dirty entries to {@code update}. Until they are encoded, an operator may modify only an entry
-     * that {@link StateTable#get} has returned since.
-     */
+    /** Starts adding the dirty records, with their current values, to {@code update}. Operators may run meanwhile. */
     public void startWriteBack(StoreUpdate update) {
         checkState(writeBack == null, "the previous write-back has not finished");
-        writeBack = new WriteBack(dirtyEntries, generation, update);
-        generation = (byte) -generation;
-        dirtyEntries = new ArrayList<>();
-        dirtyBytes = 0;
+        var batch = new RecordBatch(cache.pagePool(), prefix, dirtyRecords.size());
+        update.setRecords(batch);
+        writeBack = new WriteBack(this, dirtyRecords, batch);
+        dirtyRecords = new DirtyRecords(dirtyRecords);
     }
 
-    /** Encodes entries of about {@code maxBytes} of heap, and returns whether none remains. */
-    public boolean encodeWriteBack(long maxBytes) {
-        return writeBack == null || writeBack.encodeEntries(maxBytes);
+    /** Copies about {@code maxBytes} of records, and returns whether none remains. */
+    public boolean copyWriteBack(long maxBytes) {
+        return writeBack == null || writeBack.copyRecords(maxBytes);
     }
 
     /** Records that the store has the update of the running write-back, if there is one. */
     public void finishWriteBack() {
         if (writeBack != null) {
-            writeBack.unpinEntries();
+            writeBack.releaseBatch();
             writeBack = null;
         }
     }
 
-    /** Returns the memory of all entries to the cache. */
+    /** Returns the memory of all records to the cache. */
     public void close() {
-        if (cachedBytes > 0) {
-            cache.removeEntriesOf(this);
-            addCachedBytes(-cachedBytes);
-        }
+        arena.removeAllPages();
+        tables.forEach(table -> cache.addUsedBytes(-table.getIndexBytes()));
+        tables.clear();
     }
 
     LongElements longElements() {
@@ -112,26 +114,116 @@ public final class StageState {
         return cache;
     }
 
-    void addCachedBytes(long byteCount) {
-        cachedBytes += byteCount;
-        cache.addUsedBytes(byteCount);
+    RecordArena arena() {
+        return arena;
     }
 
-    void prepareForAccess(StateEntry entry) {
-        if (writeBack != null) {
-            writeBack.encodeIfPending(entry);
-        }
+    boolean isRecovered() {
+        return isRecovered;
     }
 
-    void onModified(StateEntry entry, int growthBytes) {
-        if (entry.dirtyGeneration == generation) {
-            dirtyBytes += growthBytes;
+    void countLoadedBytes(int byteCount) {
+        loadedBytes += byteCount;
+    }
+
+    StateTable getTableOf(byte[] page, int offset) {
+        return tables.get(RecordHeader.getTableIndex(page, offset));
+    }
+
+    /** Precedes a modification of the record at {@code address}. */
+    void markDirty(long address, byte[] page, int offset) {
+        long sequence = RecordHeader.getSequence(page, offset);
+        if (dirtyRecords.covers(sequence)) {
             return;
         }
-        checkState(entry.dirtyGeneration == StateEntry.CLEAN, "an entry was modified before its write-back encoded it");
-        entry.dirtyGeneration = generation;
-        entry.pin();
-        dirtyEntries.add(entry);
-        dirtyBytes += entry.accountedBytes;
+        if (writeBack != null) {
+            writeBack.copyIfPending(sequence);
+        }
+        int size = RecordHeader.getSize(page, offset);
+        RecordHeader.setSequence(page, offset, dirtyRecords.add(address, size));
+    }
+
+    /** Copies a record to a new one with room for {@code valueCapacity}, frees the old one, and returns the new address. */
+    long moveRecord(long address, int valueCapacity) {
+        byte[] page = arena.getBytes(address);
+        int offset = RecordArena.getOffset(address);
+        int size = RecordHeader.computeSize(RecordHeader.getKeyLength(page, offset), valueCapacity);
+        long newAddress = copyRecord(address, size);
+        arena.free(address);
+        loadedBytes += size;
+        return newAddress;
+    }
+
+    /**
+     * Removes {@code page}. Its records that the store lacks move to another page, and so do up to {@code retainedBytes} of
+     * the others.
+     *
+     * @param isEviction whether only the records that were used since their last move are worth retaining
+     */
+    void removePage(RecordPage page, int retainedBytes, boolean isEviction) {
+        arena.closePage(page);
+        byte[] bytes = page.bytes;
+        int remainingBytes = retainedBytes;
+        for (int offset = 0; offset < page.endOffset; offset += RecordHeader.getSize(bytes, offset)) {
+            if (RecordHeader.getTableIndex(bytes, offset) == RecordHeader.NO_TABLE) {
+                continue;
+            }
+            int size = RecordHeader.getSize(bytes, offset);
+            boolean isReferenced = RecordHeader.isReferenced(bytes, offset);
+            boolean isUseful = isEviction ? isReferenced : RecordHeader.getValueLength(bytes, offset) > 0;
+            if ((isUseful && remainingBytes > 0) || findListOf(RecordHeader.getSequence(bytes, offset)) != null) {
+                remainingBytes -= size;
+                RecordHeader.setReferenced(bytes, offset, isReferenced && !isEviction);
+                if (size == bytes.length) {
+                    cache.requeuePage(page);
+                    return;
+                }
+                copyRecord(RecordArena.toAddress(page, offset), size);
+            } else {
+                getTableOf(bytes, offset).evict(RecordArena.toAddress(page, offset));
+            }
+        }
+        arena.removePage(page);
+        cursors.forEach(StateRecord::invalidate);
+    }
+
+    /** Returns the size of the records that cannot be evicted. One that is dirty again during its write-back counts twice. */
+    long getPinnedBytes() {
+        return dirtyRecords.getRecordBytes()
+                + (writeBack == null ? 0 : writeBack.records().getRecordBytes());
+    }
+
+    private long copyRecord(long address, int newSize) {
+        byte[] page = arena.getBytes(address);
+        int offset = RecordArena.getOffset(address);
+        long newAddress = arena.allocate(newSize);
+        int endOffset = RecordHeader.getValueOffset(page, offset) + RecordHeader.getValueLength(page, offset);
+        System.arraycopy(
+                page, offset, arena.getBytes(newAddress), RecordArena.getOffset(newAddress), endOffset - offset);
+        RecordHeader.setSize(arena.getBytes(newAddress), RecordArena.getOffset(newAddress), newSize);
+        getTableOf(page, offset).onRecordMoved(address, newAddress);
+        long sequence = RecordHeader.getSequence(page, offset);
+        DirtyRecords list = findListOf(sequence);
+        if (list != null) {
+            list.onRecordMoved(sequence, newAddress, newSize - RecordHeader.getSize(page, offset));
+        }
+        return newAddress;
+    }
+
+    /** Returns null if the store has the value of the record with {@code sequence}. */
+    private @Nullable DirtyRecords findListOf(long sequence) {
+        if (dirtyRecords.covers(sequence)) {
+            return dirtyRecords;
+        }
+        return writeBack != null && writeBack.records().covers(sequence) ? writeBack.records() : null;
+    }
+
+    private StateTable addTable(int number, int initialCapacity, @Nullable ValueFormat format) {
+        checkState(tables.size() < RecordHeader.NO_TABLE, "a stage cannot have more than %s tables", tables.size());
+        ByteWriter tablePrefix = new ByteWriter();
+        tablePrefix.writeBytes(prefix);
+        tablePrefix.writeVarInt(number);
+        tables.add(new StateTable(this, tables.size(), tablePrefix.toByteArray(), initialCapacity, format));
+        return tables.getLast();
     }
 }

@@ -1,44 +1,64 @@
 package io.lockstep.projector.state;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StateReader;
-import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** The cached operator state of one event loop, with second-chance eviction of clean entries. */
+/**
+ * The cached operator state of one event loop. It evicts the oldest page, whose recently used records get a second chance
+ * in a new one.
+ */
 public final class StateCache {
+    private static final int FREE_PAGES_SHARE = 16;
+    private static final long MAX_FREE_PAGES_BYTES = 16 << 20;
+
     private final StateReader store;
     private final CacheBudget budget;
-    private final ArrayDeque<StateEntry> evictionQueue = new ArrayDeque<>();
+    private final PagePool pagePool;
+    private final SequencedSet<RecordPage> pages = new LinkedHashSet<>();
+    private final SequencedSet<RecordPage> sparsePages = new LinkedHashSet<>();
+    private final ByteWriter buffer = new ByteWriter();
     private long usedBytes;
     private long reportedBytes;
 
     public StateCache(StateReader store, CacheBudget budget) {
         this.store = store;
         this.budget = budget;
+        pagePool = new PagePool(Math.min(budget.getGuaranteedBytes() / FREE_PAGES_SHARE, MAX_FREE_PAGES_BYTES));
     }
 
     public long usedBytes() {
         return usedBytes;
     }
 
-    /** Evicts down to the capacity. Call it only between slices, when operators hold no unpinned entry. */
+    /** Compacts sparse pages and evicts down to the capacity. That moves records, so call it only between slices. */
     public void evictExcess() {
+        while (!sparsePages.isEmpty()) {
+            RecordPage page = sparsePages.removeFirst();
+            page.owner.removePage(page, Integer.MAX_VALUE, false);
+        }
         long capacityBytes = budget.computeLimitBytes(reportedBytes);
-        while (usedBytes > capacityBytes && !evictionQueue.isEmpty()) {
-            StateEntry entry = evictionQueue.remove();
-            entry.isQueuedForEviction = false;
-            if (entry.pinCount > 0) {
-                continue;
-            }
-            if (entry.isReferenced) {
-                entry.isReferenced = false;
-                offerForEviction(entry);
+        // A second chance for at most three quarters of a page bounds the copying per freed byte.
+        evictPages(capacityBytes, 3);
+        evictPages(capacityBytes, 0);
+        if (usedBytes != reportedBytes) {
+            budget.addUsedBytes(usedBytes - reportedBytes);
+            reportedBytes = usedBytes;
+        }
+    }
+
+    private void evictPages(long capacityBytes, int retainedQuarters) {
+        for (int remaining = pages.size(); usedBytes > capacityBytes && remaining > 0; remaining--) {
+            RecordPage page = pages.getFirst();
+            // The pages of a stage that is mostly dirty would be copied again and again, to free almost nothing.
+            if (page.owner.getPinnedBytes() > page.owner.arena().getTotalBytes() / 4 * 3) {
+                requeuePage(page);
             } else {
-                entry.table.evict(entry);
+                page.owner.removePage(page, page.endOffset / 4 * retainedQuarters, true);
             }
         }
-        budget.addUsedBytes(usedBytes - reportedBytes);
-        reportedBytes = usedBytes;
     }
 
     byte @Nullable [] readStored(byte[] storeKey) {
@@ -50,18 +70,37 @@ public final class StateCache {
         store.scan(from, to, false, visitor);
     }
 
+    PagePool pagePool() {
+        return pagePool;
+    }
+
+    /** Returns an empty buffer, which is valid until the next call. */
+    ByteWriter resetBuffer() {
+        buffer.resetAndTrim();
+        return buffer;
+    }
+
     void addUsedBytes(long byteCount) {
         usedBytes += byteCount;
     }
 
-    void offerForEviction(StateEntry entry) {
-        if (!entry.isQueuedForEviction) {
-            entry.isQueuedForEviction = true;
-            evictionQueue.add(entry);
-        }
+    void addPage(RecordPage page) {
+        pages.add(page);
+        usedBytes += page.bytes.length;
     }
 
-    void removeEntriesOf(StageState state) {
-        evictionQueue.removeIf(entry -> entry.table.state().equals(state));
+    void requeuePage(RecordPage page) {
+        pages.addLast(page);
+    }
+
+    void addSparsePage(RecordPage page) {
+        sparsePages.add(page);
+    }
+
+    void removePage(RecordPage page) {
+        pages.remove(page);
+        sparsePages.remove(page);
+        usedBytes -= page.bytes.length;
+        pagePool.release(page.bytes);
     }
 }

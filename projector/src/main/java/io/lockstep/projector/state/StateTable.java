@@ -1,38 +1,34 @@
 package io.lockstep.projector.state;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.codec.ByteReader;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A map from key bytes to entries, for one operator. An absent key reads as an empty entry. The entries themselves are
- * the hash chains, and a short key is compared by its fingerprint alone, so a hit costs two cache misses.
- */
-public final class StateTable<E extends StateEntry> {
-    private static final int MAX_INLINE_KEY_BYTES = Long.BYTES - 1;
-
-    /** Scanning an entry costs about a tenth of reading it by key, so preloading at most doubles the cost of the misses. */
+/** A map from key bytes to value bytes, for one operator: the stored keys, of which the stage caches some as records. */
+public final class StateTable {
+    /** Scanning a record costs about a tenth of reading it by key, so preloading at most doubles the cost of the misses. */
     private static final int MISSES_PER_PRELOAD = 16;
 
-    /** About 128 small entries. */
-    private static final int PRELOAD_BYTES = 24 << 10;
+    /** About 128 small records. */
+    private static final int PRELOAD_BYTES = 6 << 10;
 
     /** A longer key is replaced by its digest, behind a byte that starts no encoded key. */
     private static final int MAX_KEY_BYTES = 1 << 10;
 
-    private static final byte[] DIGEST_MARKER = {(byte) 0xFF};
+    private static final int DIGEST_MARKER = 0xFF;
 
     private final StageState state;
+    private final int tableIndex;
     private final byte[] prefix;
-    private final BiFunction<StateTable<E>, byte[], E> entryFactory;
-    private @Nullable StateEntry[] buckets = new StateEntry[8];
-    private int entryCount;
+    private final int initialCapacity;
+    private final @Nullable ValueFormat format;
+    private final RecordIndex index;
 
     /** While false, every stored key is cached, so a miss needs no read. */
     private boolean hasUncachedKeys;
@@ -42,169 +38,176 @@ public final class StateTable<E extends StateEntry> {
 
     private int missesSincePreload;
 
-    StateTable(
-            StageState state, byte[] prefix, boolean hasStoredKeys, BiFunction<StateTable<E>, byte[], E> entryFactory) {
+    StateTable(StageState state, int tableIndex, byte[] prefix, int initialCapacity, @Nullable ValueFormat format) {
         this.state = state;
+        this.tableIndex = tableIndex;
         this.prefix = prefix;
-        this.hasUncachedKeys = hasStoredKeys;
-        this.nextPreloadKey = hasStoredKeys ? prefix : null;
-        this.entryFactory = entryFactory;
+        this.initialCapacity = initialCapacity;
+        this.format = format;
+        index = new RecordIndex(state.arena());
+        hasUncachedKeys = state.isRecovered();
+        nextPreloadKey = hasUncachedKeys ? prefix : null;
     }
 
-    public E get(byte[] fullKey) {
-        byte[] key = shortenKey(fullKey);
-        E entry = findCached(key);
-        if (entry == null) {
-            return load(key);
+    /** Replaces the key at the end of {@code buffer}, from {@code keyOffset} on, by its digest if it is long. */
+    public void shortenKey(ByteWriter buffer, int keyOffset) {
+        if (buffer.size() - keyOffset > MAX_KEY_BYTES) {
+            state.checkLongValuesSupported();
+            byte[] digest = computeDigest(buffer.array(), keyOffset, buffer.size() - keyOffset);
+            byte[] precedingBytes = Arrays.copyOf(buffer.array(), keyOffset);
+            buffer.resetAndTrim();
+            buffer.writeBytes(precedingBytes);
+            buffer.writeByte(DIGEST_MARKER);
+            buffer.writeBytes(digest);
         }
-        entry.isReferenced = true;
-        state.prepareForAccess(entry);
-        return entry;
     }
 
-    @SuppressWarnings("unchecked") // Only entryFactory creates entries.
-    private @Nullable E findCached(byte[] key) {
-        long fingerprint = computeFingerprint(key);
-        for (StateEntry entry = buckets[getBucketIndex(fingerprint)]; entry != null; entry = entry.nextInBucket) {
-            if (entry.fingerprint == fingerprint
-                    && (key.length <= MAX_INLINE_KEY_BYTES || Arrays.equals(entry.keyBytes(), key))) {
-                return (E) entry;
+    /** Moves {@code record} to {@code key}, which has passed {@link #shortenKey}. */
+    public void find(ByteWriter key, StateRecord record) {
+        find(KeyCodec.hash(key.array(), 0, key.size()), key.array(), 0, key.size(), record);
+    }
+
+    /** Like {@link #find(ByteWriter, StateRecord)}, for a key whose {@link KeyCodec#hash} is known. */
+    public void find(long hash, byte[] key, int keyOffset, int keyLength, StateRecord record) {
+        long address = index.find(hash, key, keyOffset, keyLength);
+        if (address == 0) {
+            record.moveTo(load(hash, key, keyOffset, keyLength));
+        } else {
+            record.moveTo(address);
+            RecordHeader.setReferenced(record.bytes(), RecordArena.getOffset(address), true);
+        }
+    }
+
+    /**
+     * Reads the records of the first {@code count} {@code hashes} in loops short enough for the processor to overlap their
+     * cache misses. It overwrites {@code scratch}, which keeps the compiler from removing the reads.
+     */
+    public void prefetch(long[] hashes, int count, long[] scratch) {
+        for (int i = 0; i < count; i++) {
+            scratch[i] = index.findCandidate(hashes[i]);
+        }
+        RecordArena arena = state.arena();
+        for (int i = 0; i < count; i++) {
+            if (scratch[i] != 0) {
+                scratch[i] = RecordHeader.getKeyLength(arena.getBytes(scratch[i]), RecordArena.getOffset(scratch[i]));
             }
         }
-        return null;
     }
 
-    /** Touches the entries of {@code keys} in a loop short enough for the processor to overlap their cache misses. */
-    public void prefetch(List<byte[]> keys) {
-        int[] bucketIndexes = new int[keys.size()];
-        for (int i = 0; i < bucketIndexes.length; i++) {
-            bucketIndexes[i] = getBucketIndex(computeFingerprint(keys.get(i)));
+    /** Returns a copy of the value of {@code key}, and caches nothing. The table has no {@link ValueFormat}. */
+    byte[] copyValue(ByteWriter key) {
+        long address = index.find(KeyCodec.hash(key.array(), 0, key.size()), key.array(), 0, key.size());
+        if (address == 0) {
+            return Objects.requireNonNullElse(readStored(key.array(), 0, key.size()), new byte[0]);
         }
-        for (int bucketIndex : bucketIndexes) {
-            StateEntry entry = buckets[bucketIndex];
-            if (entry != null) {
-                entry.isReferenced |= entry.nextInBucket == null;
-            }
+        var record = new StateRecord(state);
+        record.moveTo(address);
+        return record.readValue().readBytes(record.valueLength());
+    }
+
+    static byte[] computeDigest(byte[] array, int offset, int length) {
+        return Hashing.sha256().hashBytes(array, offset, length).asBytes();
+    }
+
+    long getIndexBytes() {
+        return index.getSizeBytes();
+    }
+
+    /** Adds the record at {@code offset} of {@code page} to {@code batch}. */
+    void writeRecord(byte[] page, int offset, RecordBatch batch) {
+        int valueOffset = RecordHeader.getValueOffset(page, offset);
+        int valueLength = RecordHeader.getValueLength(page, offset);
+        if (format == null || valueLength == 0) {
+            batch.add(prefix, page, offset, page, valueOffset, valueLength);
+        } else {
+            ByteWriter stored = state.cache().resetBuffer();
+            format.encode(page, valueOffset, stored);
+            batch.add(prefix, page, offset, stored.array(), 0, stored.size());
         }
     }
 
-    /** Like {@link #get}, but caches nothing. The entry must not be modified. */
-    E peek(byte[] key) {
-        E entry = findCached(key);
-        return entry != null ? entry : decodeEntry(key, readStored(key));
+    void onRecordMoved(long oldAddress, long newAddress) {
+        index.replace(computeHash(newAddress), oldAddress, newAddress);
     }
 
-    byte[] shortenKey(byte[] key) {
-        if (key.length <= MAX_KEY_BYTES) {
-            return key;
+    void evict(long address) {
+        long indexBytes = index.getSizeBytes();
+        index.remove(computeHash(address), address);
+        state.cache().addUsedBytes(index.getSizeBytes() - indexBytes);
+        if (RecordHeader.getValueLength(state.arena().getBytes(address), RecordArena.getOffset(address)) > 0) {
+            hasUncachedKeys = true;
+            nextPreloadKey = null;
         }
-        state.checkLongValuesSupported();
-        return Bytes.concat(DIGEST_MARKER, computeDigest(key));
     }
 
-    static byte[] computeDigest(byte[] bytes) {
-        return Hashing.sha256().hashBytes(bytes).asBytes();
+    private long computeHash(long address) {
+        byte[] page = state.arena().getBytes(address);
+        int offset = RecordArena.getOffset(address);
+        return KeyCodec.hash(page, offset + RecordHeader.BYTES, RecordHeader.getKeyLength(page, offset));
     }
 
-    StageState state() {
-        return state;
-    }
-
-    byte[] toStoreKey(byte[] key) {
-        return Bytes.concat(prefix, key);
-    }
-
-    void evict(StateEntry evicted) {
-        int bucketIndex = getBucketIndex(evicted.fingerprint);
-        StateEntry chain = buckets[bucketIndex];
-        buckets[bucketIndex] = null;
-        linkChain(chain, evicted);
-        entryCount--;
-        hasUncachedKeys |= !evicted.isEmpty();
-        nextPreloadKey = null;
-        state.addCachedBytes(-evicted.accountedBytes);
-    }
-
-    /** Returns a short key itself behind a marker bit, or the hash of a longer one with the sign bit set. */
-    static long computeFingerprint(byte[] key) {
-        if (key.length > MAX_INLINE_KEY_BYTES) {
-            return KeyCodec.hash(key) | Long.MIN_VALUE;
+    private byte @Nullable [] readStored(byte[] key, int keyOffset, int keyLength) {
+        if (!hasUncachedKeys) {
+            return null;
         }
-        long packed = 1;
-        for (byte value : key) {
-            packed = (packed << Byte.SIZE) | Byte.toUnsignedLong(value);
-        }
-        return packed;
+        byte[] storeKey = Arrays.copyOf(prefix, prefix.length + keyLength);
+        System.arraycopy(key, keyOffset, storeKey, prefix.length, keyLength);
+        return state.cache().readStored(storeKey);
     }
 
-    private byte @Nullable [] readStored(byte[] key) {
-        return hasUncachedKeys ? state.cache().readStored(toStoreKey(key)) : null;
-    }
-
-    private E load(byte[] key) {
-        E entry = addEntry(key, readStored(key));
+    private long load(long hash, byte[] key, int keyOffset, int keyLength) {
+        checkArgument(keyLength <= MAX_KEY_BYTES, "a key of %s bytes was not shortened", keyLength);
+        long address = addRecord(hash, key, keyOffset, keyLength, readStored(key, keyOffset, keyLength));
         if (nextPreloadKey != null && ++missesSincePreload == MISSES_PER_PRELOAD) {
             missesSincePreload = 0;
-            preloadEntries(nextPreloadKey);
+            preloadRecords(nextPreloadKey);
         }
-        return entry;
+        return address;
     }
 
-    /** The store is current for every key that is not cached, because a modified entry stays cached until it is written. */
-    private void preloadEntries(byte[] startKey) {
-        StateCache cache = state.cache();
-        long limitBytes = cache.usedBytes() + PRELOAD_BYTES;
+    /** The store is current for every key that is not cached, because a modified record stays cached until it is written. */
+    private void preloadRecords(byte[] startKey) {
+        long limitBytes = state.getLoadedBytes() + PRELOAD_BYTES;
         nextPreloadKey = null;
-        cache.scanStored(startKey, KeyCodec.prefixEnd(prefix), (storeKey, stored) -> {
-            if (cache.usedBytes() >= limitBytes) {
+        state.cache().scanStored(startKey, KeyCodec.prefixEnd(prefix), (storeKey, stored) -> {
+            if (state.getLoadedBytes() >= limitBytes) {
                 nextPreloadKey = storeKey;
                 return false;
             }
-            byte[] key = Arrays.copyOfRange(storeKey, prefix.length, storeKey.length);
-            if (findCached(key) == null) {
-                addEntry(key, stored);
+            int keyLength = storeKey.length - prefix.length;
+            long hash = KeyCodec.hash(storeKey, prefix.length, keyLength);
+            // Release 0.3.0 stored longer keys, which no lookup can reach.
+            if (keyLength <= MAX_KEY_BYTES && index.find(hash, storeKey, prefix.length, keyLength) == 0) {
+                addRecord(hash, storeKey, prefix.length, keyLength, stored);
             }
             return true;
         });
         hasUncachedKeys = nextPreloadKey != null;
     }
 
-    private E decodeEntry(byte[] key, byte @Nullable [] stored) {
-        E entry = entryFactory.apply(this, key);
-        if (stored != null) {
-            entry.read(new ByteReader(stored));
+    private long addRecord(long hash, byte[] key, int keyOffset, int keyLength, byte @Nullable [] stored) {
+        byte[] value = stored;
+        int valueLength = stored == null ? 0 : stored.length;
+        if (stored != null && format != null) {
+            ByteWriter decoded = state.cache().resetBuffer();
+            format.decode(new ByteReader(stored), decoded);
+            value = decoded.array();
+            valueLength = decoded.size();
         }
-        return entry;
-    }
-
-    private E addEntry(byte[] key, byte @Nullable [] stored) {
-        E entry = decodeEntry(key, stored);
-        if (++entryCount > buckets.length / 2) {
-            @Nullable StateEntry[] chains = buckets;
-            buckets = new StateEntry[chains.length * 2];
-            for (StateEntry chain : chains) {
-                linkChain(chain, null);
-            }
+        int size = RecordHeader.computeSize(keyLength, Math.max(valueLength, initialCapacity));
+        long address = state.arena().allocate(size);
+        byte[] page = state.arena().getBytes(address);
+        int offset = RecordArena.getOffset(address);
+        RecordHeader.initialize(page, offset, size, tableIndex, keyLength);
+        System.arraycopy(key, keyOffset, page, offset + RecordHeader.BYTES, keyLength);
+        if (value != null) {
+            System.arraycopy(value, 0, page, offset + RecordHeader.BYTES + keyLength, valueLength);
+            RecordHeader.setValueLength(page, offset, valueLength);
         }
-        linkChain(entry, null);
-        entry.updateAccounting();
-        state.cache().offerForEviction(entry);
-        return entry;
-    }
-
-    private void linkChain(@Nullable StateEntry chain, @Nullable StateEntry excluded) {
-        for (StateEntry entry = chain; entry != null; ) {
-            StateEntry next = entry.nextInBucket;
-            if (!entry.equals(excluded)) {
-                int bucketIndex = getBucketIndex(entry.fingerprint);
-                entry.nextInBucket = buckets[bucketIndex];
-                buckets[bucketIndex] = entry;
-            }
-            entry = next;
-        }
-    }
-
-    private int getBucketIndex(long fingerprint) {
-        return (int) HashCommon.mix(fingerprint) & (buckets.length - 1);
+        long indexBytes = index.getSizeBytes();
+        index.insert(hash, address);
+        state.cache().addUsedBytes(index.getSizeBytes() - indexBytes);
+        state.countLoadedBytes(size);
+        return address;
     }
 }

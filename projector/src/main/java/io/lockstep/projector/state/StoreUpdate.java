@@ -1,31 +1,36 @@
 package io.lockstep.projector.state;
 
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateStore;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Changes that are collected on the event loop and applied atomically on another thread. Range deletes apply last. */
 public final class StoreUpdate {
+    private static final int MAX_BUFFER_BYTES = 1 << 20;
+
     private record KeyChange(byte[] key, byte @Nullable [] value) {}
+
+    private record LazyPut(byte[] key, Consumer<ByteWriter> encoder) {}
 
     private record DeletedRange(byte[] from, byte[] to) {}
 
     private final List<KeyChange> keyChanges = new ArrayList<>();
-    private final List<Consumer<StateStore.Batch>> lazyPuts = new ArrayList<>();
+    private final List<LazyPut> lazyPuts = new ArrayList<>();
     private final List<DeletedRange> deletedRanges = new ArrayList<>();
+    private @Nullable RecordBatch records;
 
     public void put(byte[] key, byte[] value) {
         keyChanges.add(new KeyChange(key, value));
     }
 
     /** Defers the encoding of a large immutable value to the writing thread. It may be written before the other changes. */
-    public void putLazily(byte[] key, Supplier<byte[]> value) {
-        lazyPuts.add(batch -> batch.put(key, value.get()));
+    public void putLazily(byte[] key, Consumer<ByteWriter> encoder) {
+        lazyPuts.add(new LazyPut(key, encoder));
     }
 
     public void delete(byte[] key) {
@@ -40,16 +45,25 @@ public final class StoreUpdate {
         deleteRange(prefix, KeyCodec.prefixEnd(prefix));
     }
 
-    /** May block. */
-    public void applyTo(StateStore store) {
-        for (Consumer<StateStore.Batch> put : lazyPuts) {
+    void setRecords(RecordBatch batch) {
+        records = batch;
+    }
+
+    /** May block. It encodes values in {@code buffer}. */
+    void applyTo(StateStore store, ByteWriter buffer) {
+        for (LazyPut put : lazyPuts) {
+            BackgroundScheduler.yieldIfDue();
+            buffer.reset();
+            put.encoder().accept(buffer);
             StateStore.Batch single = store.newBatch();
-            put.accept(single);
+            single.put(put.key(), buffer.array(), 0, buffer.size());
             single.write();
+            buffer.resetAndTrim(MAX_BUFFER_BYTES);
         }
         StateStore.Batch batch = store.newBatch();
-        // Sorted insertions into the memtable have far fewer cache misses.
-        keyChanges.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
+        if (records != null) {
+            records.writeTo(batch);
+        }
         for (KeyChange change : keyChanges) {
             if (change.value() == null) {
                 batch.delete(change.key());

@@ -1,6 +1,7 @@
 package io.lockstep.projector.state;
 
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateStore;
 import java.util.ArrayDeque;
@@ -20,6 +21,9 @@ public final class StoreWriter {
     private final StateStore store;
     private final Consumer<Exception> onFailure;
 
+    /** Used by the running operation. */
+    private final ByteWriter buffer = new ByteWriter();
+
     /** Bounded by the callers: a stage has one checkpoint in flight, and the host one flush. */
     private final ArrayDeque<PendingOperation> operations = new ArrayDeque<>();
 
@@ -32,7 +36,7 @@ public final class StoreWriter {
 
     /** Calls {@code onWritten} once reads see {@code update}. It is durable after the next {@link #flush}. */
     public void write(StoreUpdate update, Runnable onWritten) {
-        enqueue(new PendingOperation(() -> update.applyTo(store), onWritten));
+        enqueue(new PendingOperation(() -> update.applyTo(store, buffer), onWritten));
     }
 
     /** Deletes the keys under {@code prefix}. If they are known to be large, it then frees their disk space. */

@@ -1,52 +1,52 @@
 package io.lockstep.projector.state;
 
-import io.lockstep.runtime.codec.ByteWriter;
-import java.util.List;
-
 /**
- * Dirty entries on their way to the store, with the values that they had at its start. They stay pinned until the store
- * has them, so that a miss reads no old value.
+ * Dirty records on their way to the store, with the values that they had at its start: a record is copied in its turn, or
+ * before its next modification. They stay cached until the store has them, so that a miss reads no old value.
  */
 final class WriteBack {
-    private final List<StateEntry> entries;
-    private final StoreUpdate update;
-    private final int generation;
-    private final ByteWriter buffer = new ByteWriter();
+    private final StageState state;
+    private final DirtyRecords records;
+    private final RecordBatch batch;
     private int visitedCount;
 
-    WriteBack(List<StateEntry> entries, int generation, StoreUpdate update) {
-        this.entries = entries;
-        this.generation = generation;
-        this.update = update;
+    WriteBack(StageState state, DirtyRecords records, RecordBatch batch) {
+        this.state = state;
+        this.records = records;
+        this.batch = batch;
     }
 
-    /** Adds entries of about {@code maxBytes} of heap to the update, and returns whether all are added. */
-    boolean encodeEntries(long maxBytes) {
-        long remainingBytes = maxBytes;
-        for (; visitedCount < entries.size() && remainingBytes > 0; visitedCount++) {
-            StateEntry entry = entries.get(visitedCount);
-            remainingBytes -= entry.accountedBytes;
-            encodeIfPending(entry);
-        }
-        return visitedCount == entries.size();
+    DirtyRecords records() {
+        return records;
     }
 
-    void unpinEntries() {
-        entries.forEach(StateEntry::unpin);
+    /** Adds about {@code maxBytes} of records to the batch, and returns whether all are added. */
+    boolean copyRecords(long maxBytes) {
+        for (long copiedBytes = 0; visitedCount < records.size() && copiedBytes < maxBytes; visitedCount++) {
+            copiedBytes += copyRecord(visitedCount);
+        }
+        return visitedCount == records.size();
     }
 
-    void encodeIfPending(StateEntry entry) {
-        if (entry.dirtyGeneration != generation) {
-            return;
+    void copyIfPending(long sequence) {
+        if (records.covers(sequence)) {
+            copyRecord(records.toIndex(sequence));
         }
-        entry.dirtyGeneration = StateEntry.CLEAN;
-        byte[] storeKey = entry.table.toStoreKey(entry.keyBytes());
-        if (entry.isEmpty()) {
-            update.delete(storeKey);
-        } else {
+    }
 
-            entry.write(buffer);
-            update.put(storeKey, buffer.takeBytes());
+    void releaseBatch() {
+        batch.releasePages();
+    }
+
+    /** Returns the size of the record, or 0 if the batch already had it. */
+    private int copyRecord(int index) {
+        long address = records.takeAddress(index);
+        if (address == 0) {
+            return 0;
         }
+        byte[] page = state.arena().getBytes(address);
+        int offset = RecordArena.getOffset(address);
+        state.getTableOf(page, offset).writeRecord(page, offset, batch);
+        return RecordHeader.getSize(page, offset);
     }
 }

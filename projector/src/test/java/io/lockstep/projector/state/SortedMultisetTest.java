@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
@@ -29,20 +30,22 @@ class SortedMultisetTest {
         StateStore store = node.stateStores().open("state");
         var cache = new StateCache(store, new CacheBudget(CACHE_BYTES, 1));
         var state = new StageState(cache, new byte[] {1}, false);
-        var table = new MultisetTable(state);
+        var table = new SortedMultiset(state);
         TreeMap<Integer, Long> expected = new TreeMap<>();
         for (int i = 0; i < 30_000 || !expected.isEmpty(); i++) {
-            SortedMultiset actual = table.get(KEY);
+            SortedMultiset actual = table.select(toWriter(KEY));
             int value = random.nextInt(20_000);
-            assertThat(toEntry(actual.findHigher(Ints.toByteArray(value)))).isEqualTo(expected.higherEntry(value));
-            assertThat(toEntry(actual.findLower(Ints.toByteArray(value)))).isEqualTo(expected.lowerEntry(value));
-            assertThat(toEntry(actual.findLast())).isEqualTo(expected.lastEntry());
+            assertThat(toEntry(actual, actual.seekHigher(Ints.toByteArray(value), Integer.BYTES)))
+                    .isEqualTo(expected.higherEntry(value));
+            assertThat(toEntry(actual, actual.seekLower(Ints.toByteArray(value), Integer.BYTES)))
+                    .isEqualTo(expected.lowerEntry(value));
+            assertThat(toEntry(actual, actual.seekLast())).isEqualTo(expected.lastEntry());
             if (i < 30_000) {
                 expected.merge(value, 1L, Long::sum);
-                actual.add(Ints.toByteArray(value), 1);
+                actual.add(Ints.toByteArray(value), Integer.BYTES, 1);
             } else {
                 int removed = Objects.requireNonNullElse(expected.ceilingKey(value), expected.firstKey());
-                actual.add(Ints.toByteArray(removed), -requireNonNull(expected.remove(removed)));
+                actual.add(Ints.toByteArray(removed), Integer.BYTES, -requireNonNull(expected.remove(removed)));
             }
             if (i % 100 == 0) {
                 writeBack(state, store);
@@ -63,7 +66,7 @@ class SortedMultisetTest {
         StateStore store = node.stateStores().open("state");
         var cache = new StateCache(store, new CacheBudget(CACHE_BYTES, 1));
         var state = new StageState(cache, new byte[] {1}, false);
-        var table = new MultisetTable(state);
+        var table = new SortedMultiset(state);
         byte[] longKey = new byte[100_000];
         TreeSet<byte[]> expected = new TreeSet<>(Arrays::compareUnsigned);
 
@@ -71,14 +74,13 @@ class SortedMultisetTest {
             int[] lengths = {1023, 1055, 8191, (128 << 10) - 1, 300_000};
             byte[] element = new byte[lengths[random.nextInt(lengths.length)] + random.nextInt(3)];
             element[element.length - 1 - random.nextInt(2)] = (byte) (random.nextInt(3) * 100);
-            SortedMultiset actual = table.get(longKey);
-            SortedMultiset.Cursor higher = actual.findHigher(element);
-            assertThat(Arrays.equals(higher == null ? null : higher.element(), expected.higher(element)))
-                    .isTrue();
+            SortedMultiset actual = table.select(toWriter(longKey));
+            byte[] higher = actual.seekHigher(element, element.length) ? copyElement(actual) : null;
+            assertThat(Arrays.equals(higher, expected.higher(element))).isTrue();
 
             byte[] changed = i < 1000 ? element : expected.first();
             boolean isInserted = !expected.remove(changed) && expected.add(changed);
-            actual.add(changed, isInserted ? 1 : -1);
+            actual.add(changed, changed.length, isInserted ? 1 : -1);
             assertThat(state.dirtyBytes()).isLessThan(400_000);
             writeBack(state, store);
             cache.evictExcess();
@@ -92,12 +94,24 @@ class SortedMultisetTest {
     static void writeBack(StageState state, StateStore store) {
         StoreUpdate update = new StoreUpdate();
         state.startWriteBack(update);
-        state.encodeWriteBack(Long.MAX_VALUE);
-        update.applyTo(store);
+        state.copyWriteBack(Long.MAX_VALUE);
+        update.applyTo(store, new ByteWriter());
         state.finishWriteBack();
     }
 
-    private static Map.@Nullable Entry<Integer, Long> toEntry(SortedMultiset.@Nullable Cursor cursor) {
-        return cursor == null ? null : Map.entry(Ints.fromByteArray(cursor.element()), cursor.weight());
+    static ByteWriter toWriter(byte[] bytes) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeBytes(bytes);
+        return writer;
+    }
+
+    private static byte[] copyElement(SortedMultiset multiset) {
+        ByteWriter element = new ByteWriter();
+        multiset.copyElement(element);
+        return element.toByteArray();
+    }
+
+    private static Map.@Nullable Entry<Integer, Long> toEntry(SortedMultiset multiset, boolean isFound) {
+        return isFound ? Map.entry(Ints.fromByteArray(copyElement(multiset)), multiset.getWeight()) : null;
     }
 }

@@ -3,11 +3,11 @@ package io.lockstep.projector.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
-import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.SimulatedNode;
 import io.lockstep.simulation.Simulation;
 import io.lockstep.storage.StateStore;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,38 +20,30 @@ class StateTableTest {
     private final StateStore store = openStore();
     private final long[] expectedCounts = new long[2 * KEY_COUNT];
 
-    private static final class Counter extends StateEntry {
-        long count;
-
-        Counter(StateTable<Counter> table, byte[] key) {
-            super(table, key);
+    /** A count is stored as that many bytes, so that records grow, shrink and move. */
+    private record Counters(StateTable table, StateRecord cursor) {
+        Counters(StageState state) {
+            this(state.createTable(0), state.createCursor());
         }
 
-        @Override
-        protected boolean isEmpty() {
-            return count == 0;
+        int getCount(int key) {
+            table.find(SortedMultisetTest.toWriter(Ints.toByteArray(key)), cursor);
+            byte[] value = cursor.readValue().readBytes(cursor.valueLength());
+            assertThat(Arrays.equals(value, createValue(key, value.length))).isTrue();
+            return value.length;
         }
 
-        @Override
-        protected void write(ByteWriter output) {
-            output.writeVarLong(count);
-        }
-
-        @Override
-        protected void read(ByteReader input) {
-            count = input.readVarLong();
-        }
-
-        @Override
-        protected int estimateBytes() {
-            return Long.BYTES;
+        static byte[] createValue(int key, int count) {
+            byte[] value = new byte[count];
+            Arrays.fill(value, (byte) (key + count));
+            return value;
         }
     }
 
     @BeforeEach
     void storeEvenKeys() {
         var state = new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, false);
-        StateTable<Counter> table = state.createTable(Counter::new);
+        Counters table = new Counters(state);
         for (int key = 0; key < expectedCounts.length; key += 2) {
             checkAndSetCount(table, key, 1);
         }
@@ -67,16 +59,17 @@ class StateTableTest {
 
     @Test
     void aRecoveredTableThatDoesNotFitKeepsReadingTheStore() {
-        var budget = new CacheBudget(1 << 20, 1);
+        var budget = new CacheBudget(1 << 18, 1);
         updateRecoveredTable(budget);
         assertThat(budget.missCount()).isGreaterThan(KEY_COUNT);
-        assertThat(budget.usedBytes()).isLessThanOrEqualTo(1 << 20);
+        assertThat(budget.usedBytes()).isLessThanOrEqualTo(1 << 18);
     }
 
     @Test
-    void aWriteBackStoresTheValuesAtItsStartWhileEntriesKeepChanging() {
-        var state = new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, true);
-        StateTable<Counter> table = state.createTable(Counter::new);
+    void aWriteBackStoresTheValuesAtItsStartWhileRecordsChangeAndMove() {
+        var cache = new StateCache(store, new CacheBudget(2 << 20, 1));
+        var state = new StageState(cache, PREFIX, true);
+        Counters table = new Counters(state);
         for (int key = 0; key < KEY_COUNT; key++) {
             checkAndSetCount(table, key, key % 3);
         }
@@ -85,10 +78,11 @@ class StateTableTest {
         Random random = new Random(1);
 
         state.startWriteBack(update);
-        while (!state.encodeWriteBack(1)) {
-            checkAndSetCount(table, random.nextInt(expectedCounts.length), random.nextInt(9));
+        while (!state.copyWriteBack(1)) {
+            checkAndSetCount(table, random.nextInt(expectedCounts.length), random.nextInt(1 << random.nextInt(15)));
+            cache.evictExcess();
         }
-        update.applyTo(store);
+        update.applyTo(store, new ByteWriter());
         state.finishWriteBack();
 
         assertThat(readStoredCounts()).isEqualTo(countsAtStart);
@@ -96,18 +90,36 @@ class StateTableTest {
         assertThat(readStoredCounts()).isEqualTo(expectedCounts).isNotEqualTo(countsAtStart);
     }
 
+    @Test
+    void valuesThatShrinkReturnTheirMemoryWithoutAnEviction() {
+        var budget = new CacheBudget(1 << 30, 1);
+        var cache = new StateCache(store, budget);
+        var state = new StageState(cache, new byte[] {2}, false);
+        var table = new Counters(state);
+        Arrays.fill(expectedCounts, 0);
+        for (int count : new int[] {10, 1000, 20_000, 3000, 10}) {
+            for (int key = 0; key < 1000; key++) {
+                checkAndSetCount(table, key, count);
+                cache.evictExcess();
+            }
+        }
+        assertThat(cache.usedBytes()).isLessThan(256 << 10);
+        assertThat(budget.missCount()).isZero();
+        state.close();
+        assertThat(cache.usedBytes()).isZero();
+    }
+
     private long[] readStoredCounts() {
-        StateTable<Counter> table = new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, true)
-                .createTable(Counter::new);
+        var table = new Counters(new StageState(new StateCache(store, new CacheBudget(1 << 30, 1)), PREFIX, true));
         return IntStream.range(0, expectedCounts.length)
-                .mapToLong(key -> table.get(Ints.toByteArray(key)).count)
+                .mapToLong(table::getCount)
                 .toArray();
     }
 
     private void updateRecoveredTable(CacheBudget budget) {
         var cache = new StateCache(store, budget);
         var state = new StageState(cache, PREFIX, true);
-        StateTable<Counter> table = state.createTable(Counter::new);
+        Counters table = new Counters(state);
         Random random = new Random(1);
         for (int step = 0; step < 5 * KEY_COUNT; step++) {
             checkAndSetCount(table, random.nextInt(expectedCounts.length), random.nextInt(3));
@@ -118,12 +130,10 @@ class StateTableTest {
         }
     }
 
-    private void checkAndSetCount(StateTable<Counter> table, int key, long count) {
-        Counter counter = table.get(Ints.toByteArray(key));
-        assertThat(counter.count).isEqualTo(expectedCounts[key]);
+    private void checkAndSetCount(Counters table, int key, int count) {
+        assertThat(table.getCount(key)).isEqualTo(expectedCounts[key]);
         expectedCounts[key] = count;
-        counter.count = count;
-        counter.markDirty();
+        table.cursor().setValue(Counters.createValue(key, count), 0, count);
     }
 
     private static StateStore openStore() {

@@ -20,7 +20,27 @@ public sealed interface StreamMessage extends Message {
             implements StreamMessage {}
 
     /** The frames of all streams to one subscriber; frame i belongs to {@code subscriptionIds[i]}. */
-    record Frames(long[] subscriptionIds, List<Frame> frames) implements StreamMessage, BulkMessage {}
+    record Frames(long[] subscriptionIds, List<Frame> frames, Progress progress) implements StreamMessage, BulkMessage {
+        /** For a producer whose streams follow no watermark. */
+        public Frames(long[] subscriptionIds, List<Frame> frames) {
+            this(subscriptionIds, frames, new Progress(0, 0, List.of(), new long[0]));
+        }
+    }
+
+    /**
+     * The progress of all streams on a link, which applies after the frames of its message. It is true only for a
+     * subscriber that has received every message since a stream's {@link Follow}.
+     *
+     * @param previousSequence that of the previous message on the link, or 0 for the first
+     * @param watermarks the id and then the cut of each {@link Watermark} that has advanced or gained a follower
+     */
+    record Progress(long previousSequence, long sequence, List<Follow> follows, long[] watermarks) {}
+
+    /** Moves a subscription, which is at the start of {@code nextCut}, to another watermark. */
+    record Follow(long subscriptionId, long watermarkId, long nextCut) {
+        /** The stream lags, and advances only by its frames. */
+        public static final long NO_WATERMARK = 0;
+    }
 
     /** Asks a producer replica for the {@link Status} of streams, and keeps their subscriptions alive. */
     record Probes(List<Probe> probes) implements StreamMessage {}

@@ -11,6 +11,7 @@ import io.lockstep.runtime.Network;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ public final class StreamSubscriber {
     private static final int MAX_QUEUED_BYTES = 16 << 20;
 
     private static final int MIN_WINDOW_BYTES = 8 << 10;
+    private static final int LINK_TIMEOUT_TICKS = 1200;
 
     /** Receives the events of one subscription, on the subscriber's event loop. */
     public interface Listener {
@@ -42,6 +44,7 @@ public final class StreamSubscriber {
     private final Long2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2LongOpenHashMap lastFrameTicks = new Int2LongOpenHashMap();
     private final Map<Integer, List<StreamMessage.Probe>> unsentProbes = new TreeMap<>();
+    private final Map<Address, IncomingLink> links = new LinkedHashMap<>();
     private final ProducerSelector producers;
     private long queuedBytes;
     private long tickCount;
@@ -131,14 +134,8 @@ public final class StreamSubscriber {
     }
 
     private void onMessage(Address sender, Message message) {
-        if (message instanceof StreamMessage.Frames(long[] subscriptionIds, List<Frame> frames)) {
-            lastFrameTicks.put(sender.nodeId(), tickCount);
-            for (int i = 0; i < subscriptionIds.length; i++) {
-                Subscription subscription = subscriptions.get(subscriptionIds[i]);
-                if (subscription != null) {
-                    subscription.onFrame(frames.get(i));
-                }
-            }
+        if (message instanceof StreamMessage.Frames frames) {
+            onFrames(sender, frames);
         } else if (message instanceof StreamMessage.Statuses(List<StreamMessage.Status> statuses)) {
             for (StreamMessage.Status status : statuses) {
                 Subscription subscription = subscriptions.get(status.subscriptionId());
@@ -147,6 +144,37 @@ public final class StreamSubscriber {
                 }
             }
         }
+    }
+
+    private void onFrames(Address sender, StreamMessage.Frames message) {
+        lastFrameTicks.put(sender.nodeId(), tickCount);
+        for (int i = 0; i < message.subscriptionIds().length; i++) {
+            Subscription subscription = subscriptions.get(message.subscriptionIds()[i]);
+            if (subscription != null) {
+                subscription.onFrame(message.frames().get(i));
+            }
+        }
+        IncomingLink link = links.computeIfAbsent(sender, _ -> new IncomingLink());
+        StreamMessage.Progress progress = message.progress();
+        if (link.isOutdated(progress)) {
+            return;
+        }
+        if (!link.acceptMessage(progress, tickCount)) {
+            // A missing message may have had a frame of any stream, or have ended its empty frames by a Follow.
+            List.copyOf(subscriptions.values()).stream()
+                    .filter(subscription -> subscription.producerNodeId() == sender.nodeId())
+                    .forEach(Subscription::onGap);
+        }
+        for (StreamMessage.Follow follow : progress.follows()) {
+            Subscription subscription = subscriptions.get(follow.subscriptionId());
+            if (subscription != null) {
+                subscription.leaveWatermark();
+                if (follow.watermarkId() != StreamMessage.Follow.NO_WATERMARK) {
+                    subscription.followWatermark(link.getWatermark(follow.watermarkId()), follow.nextCut());
+                }
+            }
+        }
+        link.advanceWatermarks(progress.watermarks());
     }
 
     private void scheduleTick() {
@@ -161,6 +189,9 @@ public final class StreamSubscriber {
             unsentProbes.forEach((nodeId, probes) ->
                     endpoint.send(Service.PROJECTOR.addressOn(nodeId), new StreamMessage.Probes(probes)));
             unsentProbes.clear();
+            links.values()
+                    .removeIf(link ->
+                            link.removeUnusedWatermarks() && tickCount - link.lastMessageTick() > LINK_TIMEOUT_TICKS);
             producers.onTick();
             scheduleTick();
         });

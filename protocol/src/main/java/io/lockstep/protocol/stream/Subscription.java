@@ -1,5 +1,8 @@
 package io.lockstep.protocol.stream;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import io.lockstep.protocol.Service;
 import io.lockstep.runtime.memory.LargeArrays;
 import java.util.ArrayDeque;
@@ -11,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers each frame of one stream exactly once and in order. It resubscribes on a gap. When the stream stalls or lags,
- * it probes the producer replicas and moves to one that is further ahead.
+ * it probes the producer replicas and moves to one that is further ahead. While the stream follows a {@link Watermark},
+ * the subscription creates the frames of its empty cuts itself.
  */
 public final class Subscription {
+    /** The payload of the frames that a watermark implies, which count against no window. */
+    private static final byte[] IMPLIED_PAYLOAD = {};
+
     private static final int NO_NODE = -1;
     private static final int STALLED_PROBE_TICKS = 2;
     private static final int BUSY_PROBE_TICKS = 10;
@@ -37,7 +44,16 @@ public final class Subscription {
     private final ArrayDeque<Frame> frames = new ArrayDeque<>();
     private final Set<Integer> nodesWithoutPosition = new HashSet<>();
 
+    private final Runnable watermarkListener = this::notifyOfImpliedFrame;
+    private @Nullable Watermark watermark;
+    private boolean isParked;
+
+    /** What has been received. It lags behind the watermark until {@link #applyWatermark}. */
     private StreamPosition position;
+
+    /** The first cut that the queued and the polled frames do not complete. */
+    private long nextQueuedCut;
+
     private StreamPosition probedPosition;
     private long subscriptionId;
     private int producerNodeId = NO_NODE;
@@ -46,6 +62,7 @@ public final class Subscription {
     private long creditedBytes;
     private int windowBytes = StreamMessage.WINDOW_BYTES;
     private boolean hasRefusedFrame;
+    private boolean hasGap;
     private int stalledTicks;
     private long outrunDeadlineTick;
     private int notRetainedTicks;
@@ -61,18 +78,61 @@ public final class Subscription {
         this.streamId = streamId;
         this.position = position;
         this.probedPosition = position;
+        this.nextQueuedCut = position.cut();
         this.producerNodeIds = producerNodeIds;
         this.listener = listener;
     }
 
     public @Nullable Frame peek() {
+        if (frames.isEmpty() && !isClosed && hasReceivedCut(nextQueuedCut)) {
+            applyWatermark();
+            frames.add(new Frame(nextQueuedCut, position.cut() - 1, 0, true, IMPLIED_PAYLOAD));
+            nextQueuedCut = position.cut();
+        }
         return frames.peek();
     }
 
+    /** Like {@link #peek}, but creates no frame for empty cuts. Use it with {@link #hasReceivedCut}. */
+    public @Nullable Frame peekQueued() {
+        return frames.peek();
+    }
+
+    /** Returns whether all frames up to the end of {@code cut} have been queued or polled. */
+    public boolean hasReceivedCut(long cut) {
+        return position.cut() > cut || (watermark != null && watermark.getCut() >= cut);
+    }
+
+    /** Returns the watermark up to which the stream has no changes left, or null if it follows none or has a frame. */
+    public @Nullable Watermark findIdleWatermark() {
+        return frames.isEmpty() ? watermark : null;
+    }
+
+    /**
+     * Returns {@link #findIdleWatermark}. If there is one, the listener is not told of its empty cuts. It is told, before
+     * that watermark advances again, of the next frame or that the stream has left the watermark.
+     */
+    public @Nullable Watermark park() {
+        Watermark idleWatermark = findIdleWatermark();
+        if (idleWatermark != null) {
+            isParked = true;
+            idleWatermark.removeListener(watermarkListener);
+        }
+        return idleWatermark;
+    }
+
+    /** Reverses {@link #park}, as a call of the listener does. */
+    public void unpark() {
+        if (isParked) {
+            isParked = false;
+            requireNonNull(watermark).addListener(watermarkListener);
+        }
+    }
+
     /** Removes the next frame, which lets the producer send more. */
+    @SuppressWarnings("ReferenceEquality") // A received frame may be empty too.
     public @Nullable Frame poll() {
-        Frame frame = frames.poll();
-        if (frame != null) {
+        Frame frame = peek() == null ? null : frames.remove();
+        if (frame != null && frame.payload() != IMPLIED_PAYLOAD) {
             addQueuedBytes(-frame.sizeBytes());
             long consumedBytes = receivedBytes - queuedBytes;
             if (consumedBytes - creditedBytes >= windowBytes / 4) {
@@ -101,11 +161,75 @@ public final class Subscription {
         subscribeTo(choosePreferredProducer());
     }
 
+    int producerNodeId() {
+        return producerNodeId;
+    }
+
+    void followWatermark(Watermark next, long nextCut) {
+        if (isClosed || hasGap) {
+            return;
+        }
+        if (position.cut() != nextCut || position.part() != 0) {
+            onGap();
+            return;
+        }
+        watermark = next;
+        next.followers().add(this);
+        next.addListener(watermarkListener);
+        notifyOfImpliedFrame();
+    }
+
+    void leaveWatermark() {
+        if (watermark == null) {
+            return;
+        }
+        applyWatermark();
+        watermark.followers().remove(this);
+        watermark.removeListener(watermarkListener);
+        watermark = null;
+        boolean wasParked = isParked;
+        isParked = false;
+        if (wasParked && !isClosed) {
+            listener.onFramesAvailable();
+        }
+    }
+
+    /** Resubscribes, now or in a later tick, because the producer may have sent something that was not received. */
+    void onGap() {
+        hasGap = true;
+        leaveWatermark();
+        subscribeTo(producerNodeId);
+    }
+
+    private void applyWatermark() {
+        if (watermark != null && watermark.getCut() >= position.cut()) {
+            checkState(
+                    position.part() == 0,
+                    "the watermark of %s has passed the incomplete cut at %s",
+                    streamId,
+                    position);
+            advanceTo(new StreamPosition(watermark.getCut() + 1, 0));
+        }
+    }
+
+    private void advanceTo(StreamPosition newPosition) {
+        position = newPosition;
+        stalledTicks = 0;
+        notRetainedTicks = 0;
+        nodesWithoutPosition.clear();
+    }
+
+    private void notifyOfImpliedFrame() {
+        if (frames.isEmpty() && !isParked && !isClosed && hasReceivedCut(nextQueuedCut)) {
+            listener.onFramesAvailable();
+        }
+    }
+
     void onFrame(Frame frame) {
+        applyWatermark();
         if (!frame.continuesFrom(position)) {
-            boolean isGap = frame.nextPosition().compareTo(position) > 0;
-            if (isGap) {
-                subscribeTo(producerNodeId);
+            if (frame.nextPosition().compareTo(position) > 0) {
+                onGap();
             }
             return;
         }
@@ -114,20 +238,25 @@ public final class Subscription {
                 && subscriber.isFull()
                 && streamId.stage() == StreamId.VIEW_STAGE;
         if (hasRefusedFrame) {
+            onGap();
             return;
         }
-        position = frame.nextPosition();
+        advanceTo(frame.nextPosition());
         receivedBytes += frame.sizeBytes();
         addQueuedBytes(frame.sizeBytes());
-        stalledTicks = 0;
-        markRetained();
-        frames.add(frame);
+        frames.add(
+                frame.firstCut() <= nextQueuedCut
+                        ? frame
+                        : new Frame(nextQueuedCut, frame.cut(), 0, frame.isLast(), frame.payload()));
+        nextQueuedCut = position.cut();
+        unpark();
         if (frames.size() == 1) {
             listener.onFramesAvailable();
         }
     }
 
     void onStatus(int nodeId, StreamMessage.Status status) {
+        applyWatermark();
         if (status.firstRetainedCut() > position.cut()) {
             nodesWithoutPosition.add(nodeId);
             return;
@@ -167,6 +296,7 @@ public final class Subscription {
         if (isClosed) {
             return;
         }
+        applyWatermark();
         if (frames.isEmpty()
                 && !nodesWithoutPosition.isEmpty()
                 && (++notRetainedTicks > NOT_RETAINED_TIMEOUT_TICKS
@@ -175,7 +305,7 @@ public final class Subscription {
             listener.onPositionNotRetained();
             return;
         }
-        if (hasRefusedFrame) {
+        if (hasGap) {
             subscribeTo(producerNodeId);
         }
         stalledTicks = frames.isEmpty() && position.cut() <= subscriber.getLatestCut() ? stalledTicks + 1 : 0;
@@ -209,7 +339,8 @@ public final class Subscription {
 
     /** A producer that still sends other streams is busy rather than lost, and probes would only add to its load. */
     private int getStallTimeoutTicks() {
-        return receivedBytes > 0 && subscriber.getSilentTicks(producerNodeId) <= STALLED_PROBE_TICKS
+        return (receivedBytes > 0 || watermark != null)
+                        && subscriber.getSilentTicks(producerNodeId) <= STALLED_PROBE_TICKS
                 ? BUSY_PROBE_TICKS
                 : STALLED_PROBE_TICKS;
     }
@@ -219,11 +350,6 @@ public final class Subscription {
         subscriber.addQueuedBytes(byteCount);
     }
 
-    private void markRetained() {
-        notRetainedTicks = 0;
-        nodesWithoutPosition.clear();
-    }
-
     private int choosePreferredProducer() {
         List<Integer> nodeIds = producerNodeIds.get();
         return nodeIds.isEmpty() ? NO_NODE : subscriber.producers().chooseProducer(nodeIds);
@@ -231,10 +357,11 @@ public final class Subscription {
 
     private void subscribeTo(int nodeId) {
         // A new subscription has a new window, so it is postponed while a whole window is still queued.
-        if (queuedBytes >= windowBytes || (hasRefusedFrame && subscriber.isFull())) {
+        if (isClosed || queuedBytes >= windowBytes || (hasRefusedFrame && subscriber.isFull())) {
             return;
         }
         hasRefusedFrame = false;
+        hasGap = false;
         unsubscribe();
         producerNodeId = nodeId;
         subscriptionId = subscriber.register(this);
@@ -247,6 +374,7 @@ public final class Subscription {
     }
 
     private void unsubscribe() {
+        leaveWatermark();
         subscriber.unregister(subscriptionId);
         send(producerNodeId, new StreamMessage.Unsubscribe(streamId, subscriptionId));
     }

@@ -208,7 +208,8 @@ class AuditSimulationTest {
                                         batch.subscriptionIds(),
                                         batch.frames().stream()
                                                 .map(frame -> alterFrame(frame, fault))
-                                                .toList())
+                                                .toList(),
+                                        batch.progress())
                                 : message);
         executeSql(INSERT_ITEM);
     }

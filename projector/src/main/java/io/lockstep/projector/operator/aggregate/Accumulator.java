@@ -1,11 +1,12 @@
 package io.lockstep.projector.operator.aggregate;
 
-import org.jspecify.annotations.Nullable;
+import io.lockstep.runtime.codec.ByteWriter;
 
 /** An aggregate function that supports retraction. Its result depends only on the values currently in the group. */
 interface Accumulator {
-    void add(Group group, Object value, long weight);
+    /** Adds the field at {@code offset} of {@code row}, which is not null. */
+    void add(Group group, byte[] row, int offset, long weight);
 
-    @Nullable
-    Object getResult(Group group);
+    /** Appends the result to {@code output} as a field. */
+    void writeResult(Group group, ByteWriter output);
 }

@@ -1,47 +1,43 @@
 package io.lockstep.projector.operator.aggregate;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
-import io.lockstep.projector.operator.BufferingOperator;
+import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.RowBuffer;
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.projector.state.MultisetTable;
+import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
-import io.lockstep.projector.state.StateTable;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.AggregateCall;
 import io.lockstep.sql.type.SqlType;
-import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.RowCodec;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.lockstep.storage.PackedRow;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Groups rows, and replaces the output row of each changed group once, at the end of the step. An input row holds the
  * group keys and then one argument per aggregate; a null argument is ignored.
  */
-public final class AggregateOperator extends BufferingOperator {
-    private static final int BATCH_SIZE = 32;
-
+public final class AggregateOperator extends Operator {
     private final StepContext context;
     private final Operator input;
-    private final int[] keyColumns;
+    private final int keyCount;
+    private final KeyEncoder keyEncoder;
     private final Accumulator[] accumulators;
-    private final StateTable<Group> groups;
+    private final Group group;
     private final ChangedGroups changedGroups;
 
     /** The spellings of each group's keys, if equal keys can differ (1.0 and 1.00). */
-    private final @Nullable MultisetTable keyVariants;
+    private final @Nullable SortedMultiset keyVariants;
 
-    private final List<byte[]> batchKeys = new ArrayList<>(BATCH_SIZE);
-    private final Object[][] batchRows = new Object[BATCH_SIZE][];
-    private final long[] batchWeights = new long[BATCH_SIZE];
+    private final ByteWriter keyVariant = new ByteWriter();
+    private final RowBatch batch;
+    private final RowBuffer newOutput = new RowBuffer();
     private boolean needsInitialRow;
     private boolean isInputComplete;
+    private boolean isInsertionPending;
 
     /** Without keys there is one group, even for no rows; {@code ownsEmptyKey} tells if it is in this partition. */
     public AggregateOperator(
@@ -53,116 +49,129 @@ public final class AggregateOperator extends BufferingOperator {
             boolean ownsEmptyKey) {
         this.context = context;
         this.input = input;
-        keyColumns = IntStream.range(0, keyTypes.size()).toArray();
+        keyCount = keyTypes.size();
+        keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         GroupLayout layout = new GroupLayout(context, state);
         accumulators = calls.stream().map(layout::createAccumulator).toArray(Accumulator[]::new);
-        groups = state.createTable(layout::createGroup);
-        changedGroups = new ChangedGroups(state, groups, keyColumns);
-        keyVariants = keyTypes.stream().allMatch(SqlType::hasUniqueRepresentation) ? null : new MultisetTable(state);
+        group = layout.createGroup();
+        changedGroups = new ChangedGroups(state);
+        keyVariants = keyTypes.stream().allMatch(SqlType::hasUniqueRepresentation) ? null : new SortedMultiset(state);
+        batch = new RowBatch(keyEncoder, group.table());
         needsInitialRow = keyTypes.isEmpty() && ownsEmptyKey && context.isInitialStep();
     }
 
     @Override
-    protected PollResult advance() {
+    public PollResult poll() {
+        if (isInsertionPending) {
+            isInsertionPending = false;
+            return emit(newOutput.row(), 1);
+        }
+        newOutput.clear();
+        if (!accumulateInput()) {
+            return pause(PollResult.PENDING);
+        }
+        while (!context.shouldYield()) {
+            if (!changedGroups.poll()) {
+                isInputComplete = false;
+                newOutput.clear();
+                return pause(PollResult.END);
+            }
+            if (replaceOutput(changedGroups.row(), changedGroups.hadOutput())) {
+                return PollResult.CHANGE;
+            }
+        }
+        return pause(PollResult.PENDING);
+    }
+
+    /** Returns whether the groups reflect the whole input of the step. */
+    private boolean accumulateInput() {
         if (needsInitialRow) {
             needsInitialRow = false;
-            accumulate(new byte[0], new Object[accumulators.length], 0);
+            PackedRow ignoredArguments = PackedRow.of(new Object[accumulators.length]);
+            loadGroupOf(ignoredArguments);
+            accumulateRow(ignoredArguments, 0);
         }
-        while (!isInputComplete) {
-            PollResult result = accumulateBatch();
-            if (result == PollResult.PENDING) {
-                return result;
+        while (batch.hasRow() || !isInputComplete) {
+            if (!batch.hasRow()) {
+                isInputComplete = batch.fillFrom(input) == PollResult.END;
+                if (!batch.hasRow()) {
+                    return isInputComplete;
+                }
+            } else if (context.shouldYield()) {
+                return false;
             }
-            isInputComplete = result == PollResult.END;
+            group.key.reset();
+            group.load(batch.copyKey(group.key));
+            accumulateRow(batch.getRow(), batch.getWeight());
+            batch.advance();
         }
-        if (context.shouldYield()) {
-            return PollResult.PENDING;
-        }
-        ChangedGroups.ChangedGroup changed = changedGroups.poll();
-        if (changed == null) {
-            isInputComplete = false;
-            return PollResult.END;
-        }
-        replaceOutput(changed);
-        return PollResult.CHANGE;
+        return true;
     }
 
-    /** Reads several rows before it updates their groups, so that the groups can be prefetched together. */
-    private PollResult accumulateBatch() {
-        PollResult result = PollResult.CHANGE;
-        while (batchKeys.size() < BATCH_SIZE && (result = input.poll()) == PollResult.CHANGE) {
-            batchRows[batchKeys.size()] = input.row();
-            batchWeights[batchKeys.size()] = input.weight();
-            batchKeys.add(KeyCodec.encodeColumns(input.row(), keyColumns));
-        }
-        groups.prefetch(batchKeys);
-        for (int i = 0; i < batchKeys.size(); i++) {
-            accumulate(batchKeys.get(i), batchRows[i], batchWeights[i]);
-            batchRows[i] = null;
-        }
-        batchKeys.clear();
-        return result;
-    }
-
-    private void accumulate(byte[] key, Object[] row, long weight) {
-        Group group = groups.get(key);
+    private void accumulateRow(PackedRow row, long weight) {
         if (!group.isChanged) {
             group.isChanged = true;
-            boolean hadOutput = hasOutput(group) && !context.isInitialStep();
-            changedGroups.add(
-                    new ChangedGroups.ChangedGroup(group, hadOutput ? computeOutput(group, row) : row, hadOutput));
+            if (hasOutput() && !context.isInitialStep()) {
+                writeOutput(row, changedGroups.startGroup(true));
+            } else {
+                row.copyFields(0, keyCount, changedGroups.startGroup(false));
+            }
+            changedGroups.finishGroup();
         }
         group.rowCount += weight;
         checkState(group.rowCount >= 0, "weight %s leaves a group with %s rows", weight, group.rowCount);
         for (int i = 0; i < accumulators.length; i++) {
-            Object argument = row[keyColumns.length + i];
-            if (argument != null) {
-                accumulators[i].add(group, argument, weight);
+            if (!row.isNull(keyCount + i)) {
+                accumulators[i].add(group, row.array(), row.getFieldOffset(keyCount + i), weight);
             }
         }
         if (keyVariants != null) {
-            keyVariants.get(group.keyBytes()).add(RowCodec.encode(Arrays.copyOf(row, keyColumns.length)), weight);
+            row.copyFields(0, keyCount, keyVariant);
+            keyVariants.select(group.key).add(keyVariant, weight);
+            keyVariant.resetAndTrim();
         }
-        group.markDirty();
+        group.store();
     }
 
-    private void replaceOutput(ChangedGroups.ChangedGroup changed) {
-        Group group = changed.group();
-        group.isChanged = false;
-        group.markDirty();
-        Object[] before = changed.hadOutput() ? changed.previousRow() : null;
-        Object[] after = hasOutput(group) ? computeOutput(group, changed.previousRow()) : null;
-        if (Arrays.deepEquals(before, after)) {
-            return;
+    /** Returns whether the output of the group differs from {@code previousRow}, in which case it emits a change. */
+    private boolean replaceOutput(PackedRow previousRow, boolean hadOutput) {
+        loadGroupOf(previousRow);
+        group.markEmitted();
+        if (hasOutput()) {
+            writeOutput(previousRow, newOutput.startRow());
+            newOutput.finishRow();
         }
-        if (before != null) {
-            enqueue(before, -1);
+        if (hadOutput == hasOutput() && (!hadOutput || newOutput.isIdentical(previousRow))) {
+            return false;
         }
-        if (after != null) {
-            enqueue(after, 1);
-        }
+        isInsertionPending = hadOutput && hasOutput();
+        emit(hadOutput ? previousRow : newOutput.row(), hadOutput ? -1 : 1);
+        return true;
     }
 
-    private boolean hasOutput(Group group) {
-        return group.rowCount > 0 || keyColumns.length == 0;
+    private void loadGroupOf(PackedRow rowWithKeys) {
+        group.key.reset();
+        keyEncoder.writeKey(group.key, rowWithKeys);
+        group.table().shortenKey(group.key, 0);
+        group.load(KeyCodec.hash(group.key.array(), 0, group.key.size()));
     }
 
-    private Object[] computeOutput(Group group, Object[] rowWithKeys) {
-        Object[] keys = keyVariants == null
-                ? rowWithKeys
-                : RowCodec.decode(
-                        requireNonNull(keyVariants.get(group.keyBytes()).findFirst())
-                                .element());
-        Object[] output = Arrays.copyOf(keys, keyColumns.length + accumulators.length);
-        long textBytes = 0;
-        for (int i = 0; i < accumulators.length; i++) {
-            Object result = accumulators[i].getResult(group);
-            output[keyColumns.length + i] = result;
-            if (!(result instanceof Number)) {
-                textBytes += Values.estimateValueBytes(result);
-                context.countValue("the aggregates of a group", textBytes);
-            }
+    private boolean hasOutput() {
+        return group.rowCount > 0 || keyCount == 0;
+    }
+
+    private void writeOutput(PackedRow rowWithKeys, ByteWriter output) {
+        if (keyVariants == null) {
+            rowWithKeys.copyFields(0, keyCount, output);
+        } else {
+            checkState(keyVariants.select(group.key).seekFirst(), "a group of %s rows has no keys", group.rowCount);
+            keyVariants.copyElement(output);
         }
-        return output;
+        int keyBytes = output.size();
+        for (Accumulator accumulator : accumulators) {
+            accumulator.writeResult(group, output);
+            context.checkValueSize("the aggregates of a group", output.size() - keyBytes);
+        }
+        context.countBytes(output.size());
     }
 }

@@ -1,21 +1,22 @@
 package io.lockstep.projector.operator.aggregate;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.type.Numerics;
+import io.lockstep.storage.RowCodec;
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
 
 /** {@code avg}, as an exact numeric sum divided by a count. */
-record AverageAccumulator(Accumulator sum, CountAccumulator count) implements Accumulator {
+record AverageAccumulator(SumAccumulator sum, CountAccumulator count) implements Accumulator {
     @Override
-    public void add(Group group, Object value, long weight) {
-        sum.add(group, value, weight);
-        count.add(group, value, weight);
+    public void add(Group group, byte[] row, int offset, long weight) {
+        sum.add(group, row, offset, weight);
+        count.add(group, row, offset, weight);
     }
 
     @Override
-    public @Nullable Object getResult(Group group) {
-        return sum.getResult(group) instanceof BigDecimal total
-                ? Numerics.divide(total, BigDecimal.valueOf(count.getResult(group)))
-                : null;
+    public void writeResult(Group group, ByteWriter output) {
+        long valueCount = count.getCount(group);
+        RowCodec.writeValue(
+                output, valueCount == 0 ? null : Numerics.divide(sum.getSum(group), BigDecimal.valueOf(valueCount)));
     }
 }

@@ -1,80 +1,70 @@
 package io.lockstep.projector.operator.aggregate;
 
-import static java.util.Objects.requireNonNull;
-
-import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
-import io.lockstep.projector.state.StateTable;
+import io.lockstep.projector.state.StateQueue;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.sql.type.Values;
-import io.lockstep.storage.KeyCodec;
-import io.lockstep.storage.RowCodec;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import io.lockstep.storage.PackedRow;
 
-/** The groups that changed in the current step, with their previous output rows. A long queue continues in the store. */
+/**
+ * The groups that changed in the current step, each with its previous output row, or with its keys if it had none. The
+ * first groups keep their order, and further ones are sorted, which suits a view. All but a few kilobytes is stage state.
+ */
 final class ChangedGroups {
-    private static final int MAX_PINNED_COUNT = 16384;
-    /** Replicas must emit groups in the same order, so this does not depend on a node's memory. */
-    private static final long MAX_PINNED_BYTES = 4 << 20;
+    /** Replicas must emit groups in the same order, so this is part of the stored format. */
+    private static final int MAX_UNSORTED_COUNT = 16384;
 
-    private static final byte[] OVERFLOW_KEY = {};
+    /** An element of either collection is whether the group had output, and then its row. */
+    private final StateQueue unsorted;
 
-    /** If the group had no output, {@code previousRow} is any row that starts with the group's keys. */
-    record ChangedGroup(Group group, Object[] previousRow, boolean hadOutput) {}
+    private final SortedMultiset sorted;
+    private final ByteWriter element = new ByteWriter();
+    private final PackedRow row = new PackedRow();
+    private long addedCount;
 
-    private final StageState state;
-    private final StateTable<Group> groups;
-    private final int[] keyColumns;
-    private final ArrayDeque<ChangedGroup> pinned = new ArrayDeque<>();
-
-    /** Elements are a flag byte followed by the encoded row. */
-    private final MultisetTable overflow;
-
-    private long overflowCount;
-    private long pinnedBytes;
-
-    ChangedGroups(StageState state, StateTable<Group> groups, int[] keyColumns) {
-        this.state = state;
-        this.groups = groups;
-        this.keyColumns = keyColumns;
-        overflow = new MultisetTable(state);
+    ChangedGroups(StageState state) {
+        unsorted = new StateQueue(state);
+        sorted = new SortedMultiset(state).select(new ByteWriter());
     }
 
-    void add(ChangedGroup changed) {
-        if (pinned.size() < MAX_PINNED_COUNT) {
-            pinnedBytes += Values.estimateRowBytes(changed.previousRow());
-            if (pinnedBytes <= MAX_PINNED_BYTES) {
-                changed.group().pin();
-                pinned.add(changed);
-                return;
-            }
-            state.checkLongValuesSupported();
-        }
-        ByteWriter element = new ByteWriter();
-        element.writeBoolean(changed.hadOutput());
-        RowCodec.write(element, changed.previousRow());
-        overflow.get(OVERFLOW_KEY).add(element.toByteArray(), 1);
-        overflowCount++;
+    /** Returns the writer for the row of the next group. {@link #finishGroup} must follow. */
+    ByteWriter startGroup(boolean hadOutput) {
+        element.reset();
+        element.writeBoolean(hadOutput);
+        return element;
     }
 
-    @Nullable
-    ChangedGroup poll() {
-        ChangedGroup changed = pinned.poll();
-        if (changed != null) {
-            changed.group().unpin();
-            return changed;
+    void finishGroup() {
+        if (addedCount++ < MAX_UNSORTED_COUNT) {
+            unsorted.add(element);
+        } else {
+            sorted.add(element, 1);
         }
-        pinnedBytes = 0;
-        if (overflowCount == 0) {
-            return null;
+        element.resetAndTrim();
+    }
+
+    /** Removes the next group and makes it the current one, or returns false if there is none. */
+    boolean poll() {
+        element.resetAndTrim();
+        if (!unsorted.isEmpty()) {
+            unsorted.removeFirst(element);
+        } else if (addedCount > MAX_UNSORTED_COUNT && sorted.seekFirst()) {
+            sorted.copyElement(element);
+            sorted.add(element, -1);
+        } else {
+            addedCount = 0;
+            row.clear();
+            return false;
         }
-        overflowCount--;
-        SortedMultiset elements = overflow.get(OVERFLOW_KEY);
-        byte[] element = requireNonNull(elements.findFirst()).element();
-        elements.add(element, -1);
-        Object[] row = RowCodec.decode(element, 1, element.length - 1);
-        return new ChangedGroup(groups.get(KeyCodec.encodeColumns(row, keyColumns)), row, element[0] != 0);
+        row.wrap(element.array(), 1, element.size() - 1);
+        return true;
+    }
+
+    boolean hadOutput() {
+        return element.array()[0] != 0;
+    }
+
+    PackedRow row() {
+        return row;
     }
 }

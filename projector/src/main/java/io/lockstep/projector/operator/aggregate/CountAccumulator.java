@@ -1,5 +1,8 @@
 package io.lockstep.projector.operator.aggregate;
 
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.RowCodec;
+
 /** {@code count}. */
 final class CountAccumulator implements Accumulator {
     private final int countSlot;
@@ -9,12 +12,16 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
-    public void add(Group group, Object value, long weight) {
+    public void add(Group group, byte[] row, int offset, long weight) {
         group.counters[countSlot] += weight;
     }
 
     @Override
-    public Long getResult(Group group) {
+    public void writeResult(Group group, ByteWriter output) {
+        RowCodec.writeLong(output, getCount(group));
+    }
+
+    long getCount(Group group) {
         return group.counters[countSlot];
     }
 }

@@ -2,25 +2,42 @@ package io.lockstep.projector.operator.aggregate;
 
 import io.lockstep.projector.operator.SortedElements;
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.projector.state.MultisetTable;
 import io.lockstep.projector.state.SortedMultiset;
-import io.lockstep.sql.type.Values;
-import io.lockstep.storage.KeyCodec;
-import org.jspecify.annotations.Nullable;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.RowCodec;
 
 /** {@code min} or {@code max}. It keeps every distinct value, since any of them may become the result. */
-record ExtremumAccumulator(StepContext context, MultisetTable values, boolean isMaximum) implements Accumulator {
-    @Override
-    public void add(Group group, Object value, long weight) {
-        context.countValue("an argument of min or max with its sort key", 2 * Values.estimateValueBytes(value));
-        values.get(group.keyBytes())
-                .add(SortedElements.encode(KeyCodec.encodeValue(value), new Object[] {value}), weight);
+final class ExtremumAccumulator implements Accumulator {
+    private final StepContext context;
+    private final SortedMultiset values;
+    private final boolean isMaximum;
+    private final ByteWriter element = new ByteWriter();
+
+    ExtremumAccumulator(StepContext context, SortedMultiset values, boolean isMaximum) {
+        this.context = context;
+        this.values = values;
+        this.isMaximum = isMaximum;
     }
 
     @Override
-    public @Nullable Object getResult(Group group) {
-        SortedMultiset groupValues = values.get(group.keyBytes());
-        SortedMultiset.Cursor extremum = isMaximum ? groupValues.findLast() : groupValues.findFirst();
-        return extremum == null ? null : SortedElements.decodeRow(extremum.element())[0];
+    public void add(Group group, byte[] row, int offset, long weight) {
+        context.countValue(
+                "an argument of min or max with its sort key", 2L * (RowCodec.skipField(row, offset) - offset));
+        SortedElements.encodeField(element, row, offset);
+        values.select(group.key).add(element, weight);
+        element.resetAndTrim();
+    }
+
+    @Override
+    public void writeResult(Group group, ByteWriter output) {
+        values.select(group.key);
+        if (isMaximum ? values.seekLast() : values.seekFirst()) {
+            values.copyElement(element);
+            output.writeBytes(
+                    element.array(), SortedElements.getRowOffset(element), SortedElements.getRowLength(element));
+            element.resetAndTrim();
+        } else {
+            RowCodec.writeValue(output, null);
+        }
     }
 }

@@ -1,9 +1,8 @@
 package io.lockstep.projector.operator.aggregate;
 
 import io.lockstep.projector.operator.StepContext;
-import io.lockstep.projector.state.MultisetTable;
+import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
-import io.lockstep.projector.state.StateTable;
 import io.lockstep.sql.plan.AggregateCall;
 
 /** Creates the accumulators of one operator, and assigns them the slots of a {@link Group}. */
@@ -11,7 +10,7 @@ final class GroupLayout {
     private final StepContext context;
     private final StageState state;
     private int counterCount;
-    private int valueCount;
+    private int sumCount;
 
     GroupLayout(StepContext context, StageState state) {
         this.context = context;
@@ -22,12 +21,12 @@ final class GroupLayout {
         return counterCount++;
     }
 
-    int reserveValue() {
-        return valueCount++;
+    int reserveSum() {
+        return sumCount++;
     }
 
-    Group createGroup(StateTable<Group> table, byte[] key) {
-        return new Group(table, key, counterCount, valueCount);
+    Group createGroup() {
+        return new Group(state, counterCount, sumCount);
     }
 
     Accumulator createAccumulator(AggregateCall call) {
@@ -35,16 +34,16 @@ final class GroupLayout {
             case COUNT -> new CountAccumulator(this);
             case SUM -> createSum(call);
             case AVG -> new AverageAccumulator(createSum(call), new CountAccumulator(this));
-            case MIN, BOOL_AND -> new ExtremumAccumulator(context, new MultisetTable(state), false);
-            case MAX, BOOL_OR -> new ExtremumAccumulator(context, new MultisetTable(state), true);
+            case MIN, BOOL_AND -> new ExtremumAccumulator(context, new SortedMultiset(state), false);
+            case MAX, BOOL_OR -> new ExtremumAccumulator(context, new SortedMultiset(state), true);
             default -> throw new IllegalArgumentException("aggregate " + call.function() + " has no retraction");
         };
         return call.isDistinct()
-                ? new DistinctAccumulator(context, new MultisetTable(state), accumulator)
+                ? new DistinctAccumulator(context, new SortedMultiset(state), accumulator)
                 : accumulator;
     }
 
-    private Accumulator createSum(AggregateCall call) {
+    private SumAccumulator createSum(AggregateCall call) {
         return call.arguments().getFirst().type().isInteger()
                 ? new IntegerSumAccumulator(this, !call.type().isInteger())
                 : new NumericSumAccumulator(this, state);

@@ -2,12 +2,13 @@ package io.lockstep.projector.operator.aggregate;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.RowCodec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import org.jspecify.annotations.Nullable;
 
 /** {@code sum} of integers, in 128 bits so that it cannot overflow. */
-final class IntegerSumAccumulator implements Accumulator {
+final class IntegerSumAccumulator implements SumAccumulator {
     private final int countSlot;
     private final int lowSlot;
     private final int highSlot;
@@ -21,9 +22,9 @@ final class IntegerSumAccumulator implements Accumulator {
     }
 
     @Override
-    public void add(Group group, Object value, long weight) {
+    public void add(Group group, byte[] row, int offset, long weight) {
         long[] counters = group.counters;
-        long operand = (Long) value;
+        long operand = RowCodec.readLong(row, offset);
         long low = counters[lowSlot] + operand * weight;
         long carry = Long.compareUnsigned(low, counters[lowSlot]) < 0 ? 1 : 0;
         counters[lowSlot] = low;
@@ -32,15 +33,23 @@ final class IntegerSumAccumulator implements Accumulator {
     }
 
     @Override
-    public @Nullable Object getResult(Group group) {
+    public void writeResult(Group group, ByteWriter output) {
+        long low = group.counters[lowSlot];
+        if (group.counters[countSlot] == 0) {
+            RowCodec.writeValue(output, null);
+        } else if (!returnsNumeric) {
+            RowCodec.writeLong(output, low);
+        } else if (group.counters[highSlot] == low >> 63) {
+            RowCodec.writeDecimal(output, low, 0);
+        } else {
+            RowCodec.writeValue(output, getSum(group));
+        }
+    }
+
+    @Override
+    public BigDecimal getSum(Group group) {
         long low = group.counters[lowSlot];
         long high = group.counters[highSlot];
-        if (group.counters[countSlot] == 0) {
-            return null;
-        }
-        if (!returnsNumeric) {
-            return low;
-        }
         if (high == low >> 63) {
             return BigDecimal.valueOf(low);
         }

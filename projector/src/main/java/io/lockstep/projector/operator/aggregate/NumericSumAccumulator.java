@@ -1,63 +1,79 @@
 package io.lockstep.projector.operator.aggregate;
 
-import static java.util.Objects.requireNonNull;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
-import io.lockstep.projector.state.MultisetTable;
+import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.RowCodec;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import org.jspecify.annotations.Nullable;
 
 /**
  * {@code sum} of numerics. As in PostgreSQL, its scale is the largest among the values, so it decreases when those are
  * retracted. One scale is counted in the group itself, because most columns have only one.
  */
-final class NumericSumAccumulator implements Accumulator {
+final class NumericSumAccumulator implements SumAccumulator {
     private final int sumSlot;
     private final int inlineScaleSlot;
     private final int inlineCountSlot;
     private final int otherCountSlot;
-    private final MultisetTable otherScales;
+    private final SortedMultiset otherScales;
+    private final ByteWriter scaleElement = new ByteWriter();
 
     NumericSumAccumulator(GroupLayout layout, StageState state) {
-        sumSlot = layout.reserveValue();
+        sumSlot = layout.reserveSum();
         inlineScaleSlot = layout.reserveCounter();
         inlineCountSlot = layout.reserveCounter();
         otherCountSlot = layout.reserveCounter();
-        otherScales = new MultisetTable(state);
+        otherScales = new SortedMultiset(state);
     }
 
     @Override
-    public void add(Group group, Object value, long weight) {
+    public void add(Group group, byte[] row, int offset, long weight) {
         long[] counters = group.counters;
-        BigDecimal operand = (BigDecimal) value;
-        int scale = Math.max(0, operand.scale());
+        int scale = DecimalSum.readScale(row, offset);
         if (hasNoValues(group)) {
             counters[inlineScaleSlot] = scale;
-            group.values[sumSlot] = BigDecimal.ZERO;
+            group.sums[sumSlot].setZero();
         }
-        group.values[sumSlot] = ((BigDecimal) group.values[sumSlot]).add(operand.multiply(BigDecimal.valueOf(weight)));
+        group.sums[sumSlot].addField(row, offset, weight);
         if (scale == counters[inlineScaleSlot]) {
             counters[inlineCountSlot] += weight;
         } else {
             counters[otherCountSlot] += weight;
-            otherScales.get(group.keyBytes()).add(Ints.toByteArray(scale), weight);
+            scaleElement.reset();
+            scaleElement.writeInt(scale);
+            otherScales.select(group.key).add(scaleElement, weight);
         }
     }
 
     @Override
-    public @Nullable Object getResult(Group group) {
+    public void writeResult(Group group, ByteWriter output) {
         if (hasNoValues(group)) {
-            return null;
+            RowCodec.writeValue(output, null);
+        } else if (findLargestScale(group) == group.sums[sumSlot].scale()) {
+            group.sums[sumSlot].writeField(output);
+        } else {
+            RowCodec.writeValue(output, getSum(group));
         }
+    }
+
+    @Override
+    public BigDecimal getSum(Group group) {
+        return group.sums[sumSlot].toBigDecimal().setScale(findLargestScale(group), RoundingMode.UNNECESSARY);
+    }
+
+    private int findLargestScale(Group group) {
         int scale = group.counters[inlineCountSlot] > 0 ? (int) group.counters[inlineScaleSlot] : 0;
-        if (group.counters[otherCountSlot] > 0) {
-            byte[] largest =
-                    requireNonNull(otherScales.get(group.keyBytes()).findLast()).element();
-            scale = Math.max(scale, Ints.fromByteArray(largest));
+        if (group.counters[otherCountSlot] == 0) {
+            return scale;
         }
-        return ((BigDecimal) group.values[sumSlot]).setScale(scale, RoundingMode.UNNECESSARY);
+        checkState(otherScales.select(group.key).seekLast(), "a sum lacks the scales of its values");
+        scaleElement.reset();
+        otherScales.copyElement(scaleElement);
+        return Math.max(scale, Ints.fromByteArray(scaleElement.array()));
     }
 
     private boolean hasNoValues(Group group) {

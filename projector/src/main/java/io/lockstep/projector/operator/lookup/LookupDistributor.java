@@ -1,21 +1,18 @@
 package io.lockstep.projector.operator.lookup;
 
 import io.lockstep.projector.operator.EncodedChange;
+import io.lockstep.projector.operator.KeyEncoder;
+import io.lockstep.projector.operator.LookupEncoder;
 import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.RecentChanges;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.StageState;
-import io.lockstep.projector.state.StateTable;
-import io.lockstep.storage.ByteKey;
-import io.lockstep.storage.KeyCodec;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.PackedRow;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each row of some lookups to exactly the view partitions that reference its key. All lookups with the same
@@ -34,15 +31,16 @@ public final class LookupDistributor extends Operator {
     private final int[] channels;
     private final Operator[] encoders;
     private final Operator references;
-    private final int[] keyColumns;
+    private final int keyCount;
+    private final KeyEncoder keyEncoder;
     private final Consumer<EncodedChange> sink;
-    private final StateTable<ReferencedKey> keys;
+    private final ReferencedKey key;
+    private final IntArrayList partitions = new IntArrayList();
     private final EncodedChange output = new EncodedChange();
 
-    /** The new values of the lookup {@link #lookupIndex}; empty for a deletion. */
-    private final LinkedHashMap<ByteKey, Optional<byte[]>> heldValues = new LinkedHashMap<>();
+    /** The changes of the lookup {@link #lookupIndex}. A value is the new row, and then whether there is one. */
+    private final RecentChanges heldChanges = new RecentChanges();
 
-    private long heldBytes;
     private int lookupIndex;
     private boolean isEncoderComplete;
 
@@ -61,8 +59,9 @@ public final class LookupDistributor extends Operator {
         encoders = lookups.stream()
                 .map(lookup -> lookup.encoderFactory().apply(this::holdChange))
                 .toArray(Operator[]::new);
-        keyColumns = IntStream.range(0, keyCount).toArray();
-        keys = state.createTable((table, key) -> new ReferencedKey(table, key, lookups.size()));
+        this.keyCount = keyCount;
+        keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
+        key = new ReferencedKey(state, lookups.size());
     }
 
     /** Applies the lookups' changes first, so that a new reference receives only the final version of a row. */
@@ -86,81 +85,73 @@ public final class LookupDistributor extends Operator {
     /** Returns whether the current lookup has no more changes in this step. */
     private boolean applyLookupChanges() {
         isEncoderComplete = isEncoderComplete || encoders[lookupIndex].poll() == PollResult.END;
-        while (isEncoderComplete && !heldValues.isEmpty() && !context.shouldYield()) {
+        while (isEncoderComplete && heldChanges.size() > 0 && !context.shouldYield()) {
             applyOldestChange();
         }
-        if (!isEncoderComplete || !heldValues.isEmpty()) {
+        if (!isEncoderComplete || heldChanges.size() > 0) {
             return false;
         }
         isEncoderComplete = false;
+        heldChanges.trim();
         return true;
     }
 
     private void holdChange(EncodedChange change) {
-        ByteKey key = new ByteKey(change.key().toByteArray());
-        Optional<byte[]> value =
-                change.weight() > 0 ? Optional.of(change.value().takeBytes()) : Optional.empty();
-        if (heldValues.containsKey(key)) {
-            heldBytes -= estimateBytes(key, heldValues.get(key));
+        heldChanges.remove(change.key().array(), 0, change.key().size());
+        if (CHANGE_OVERHEAD_BYTES + change.key().size() + change.value().size() > MAX_HELD_BYTES) {
+            while (heldChanges.size() > 0) {
+                applyOldestChange();
+            }
+            applyChange(change);
+            return;
         }
-        heldValues.putLast(key, value);
-        heldBytes += estimateBytes(key, value);
-        while (heldBytes > MAX_HELD_BYTES) {
+        ByteWriter value = heldChanges.add(change.key().array(), 0, change.key().size());
+        value.writeBytes(change.value().array(), 0, change.value().size());
+        value.writeBoolean(change.weight() > 0);
+        heldChanges.finishEntry();
+        while (heldChanges.getContentBytes() + heldChanges.size() * (CHANGE_OVERHEAD_BYTES - 1) > MAX_HELD_BYTES) {
             applyOldestChange();
         }
     }
 
     private void applyOldestChange() {
-        Map.Entry<ByteKey, Optional<byte[]>> change = heldValues.pollFirstEntry();
-        heldBytes -= estimateBytes(change.getKey(), change.getValue());
-        ReferencedKey key = keys.get(change.getKey().bytes());
-        byte[] value = change.getValue().orElse(null);
-        if (Arrays.equals(key.getValue(lookupIndex), value)) {
-            return;
-        }
-        key.setValue(lookupIndex, value);
-        key.markDirty();
-        encodeOutput(change.getKey().bytes(), lookupIndex, value);
-        for (int i = 0; i < key.partitionCount(); i++) {
-            sendOutput(key.getPartition(i));
-        }
+        heldChanges.removeOldest();
+        byte[] array = heldChanges.array();
+        int rowLength = heldChanges.valueLength() - 1;
+        boolean isPresent = array[heldChanges.valueOffset() + rowLength] != 0;
+        output.reset(EncodedChange.ALL_PARTITIONS, channels[lookupIndex], isPresent ? 1 : -1);
+        output.key().writeBytes(array, heldChanges.keyOffset(), heldChanges.keyLength());
+        output.value().writeBytes(array, heldChanges.valueOffset(), rowLength);
+        applyChange(output);
         output.trim();
     }
 
-    private void addReferences(Object[] row, long weight) {
-        if (Arrays.asList(row).contains(null)) {
-            return;
-        }
-        byte[] keyBytes = KeyCodec.encodeColumns(row, keyColumns);
-        ReferencedKey key = keys.get(keyBytes);
-        int partition = ((Long) row[keyColumns.length]).intValue();
-        int transition = key.addReferences(partition, weight);
-        key.markDirty();
-        for (int lookup = 0; transition != 0 && lookup < channels.length; lookup++) {
-            byte[] value = key.getValue(lookup);
-            if (value != null) {
-                encodeOutput(keyBytes, lookup, transition > 0 ? value : null);
-                sendOutput(partition);
-                output.trim();
+    private void applyChange(EncodedChange change) {
+        key.moveTo(change.key());
+        if (key.setRow(lookupIndex, change.weight() > 0 ? change.value() : null)) {
+            key.collectPartitions(partitions);
+            for (int i = 0; i < partitions.size(); i++) {
+                change.setViewPartition(partitions.getInt(i));
+                sink.accept(change);
             }
         }
     }
 
-    /** Encodes a replacement or, if {@code value} is null, a deletion. */
-    private void encodeOutput(byte[] key, int lookup, byte @Nullable [] value) {
-        output.reset(EncodedChange.ALL_PARTITIONS, channels[lookup], value == null ? -1 : 1);
-        output.key().writeBytes(key);
-        if (value != null) {
-            output.value().writeBytes(value);
+    private void addReferences(PackedRow row, long weight) {
+        if (keyEncoder.hasNull(row)) {
+            return;
         }
-    }
-
-    private void sendOutput(int partition) {
-        output.setViewPartition(partition);
-        sink.accept(output);
-    }
-
-    private static int estimateBytes(ByteKey key, Optional<byte[]> value) {
-        return CHANGE_OVERHEAD_BYTES + key.bytes().length + (value.isPresent() ? value.get().length : 0);
+        int partition = (int) row.getLong(keyCount);
+        keyEncoder.writeKey(output.key(), row);
+        key.moveTo(output.key());
+        int transition = key.addReferences(partition, weight);
+        for (int lookup = 0; transition != 0 && lookup < channels.length; lookup++) {
+            output.reset(partition, channels[lookup], transition);
+            if (key.copyRow(lookup, transition > 0 ? output.value() : null)) {
+                keyEncoder.writeKey(output.key(), row);
+                sink.accept(output);
+            }
+        }
+        output.trim();
     }
 }

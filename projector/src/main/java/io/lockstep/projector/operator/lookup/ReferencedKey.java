@@ -2,126 +2,156 @@ package io.lockstep.projector.operator.lookup;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.lockstep.projector.state.StateEntry;
+import io.lockstep.projector.state.StageState;
+import io.lockstep.projector.state.StateRecord;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one lookup key: its row in each lookup, and how many spine rows of each view partition reference it. */
-final class ReferencedKey extends StateEntry {
-    private static final char[] NO_PARTITIONS = {};
-    private static final long[] NO_COUNTS = {};
-    private static final int ARRAY_OVERHEAD_BYTES = 24;
+/**
+ * A cursor at the state of one lookup key: its row in each lookup, and how many spine rows of each view partition reference
+ * it.
+ *
+ * <pre>
+ * for each lookup: is present, [length-prefixed row]; partition count; (partition, positive count)* by ascending partition
+ * </pre>
+ */
+final class ReferencedKey {
+    private final StateTable keys;
+    private final StateRecord record;
+    private final int lookupCount;
+    private final ByteWriter buffer = new ByteWriter();
 
-    private final byte[] @Nullable [] values;
-
-    /** Ascending, and parallel to {@link #referenceCounts}, whose elements are positive. */
-    private char[] partitions = NO_PARTITIONS;
-
-    private long[] referenceCounts = NO_COUNTS;
-    private int partitionCount;
-    private int valueBytes;
-
-    ReferencedKey(StateTable<?> table, byte[] key, int lookupCount) {
-        super(table, key);
-        values = new byte[lookupCount][];
+    ReferencedKey(StageState state, int lookupCount) {
+        this.lookupCount = lookupCount;
+        keys = state.createTable(0);
+        record = state.createCursor();
     }
 
-    int partitionCount() {
-        return partitionCount;
+    void moveTo(ByteWriter key) {
+        buffer.reset();
+        buffer.writeBytes(key.array(), 0, key.size());
+        keys.shortenKey(buffer, 0);
+        keys.find(buffer, record);
     }
 
-    int getPartition(int index) {
-        return partitions[index];
+    /** Returns whether {@code lookup} has a row, and appends it to {@code output} unless that is null. */
+    boolean copyRow(int lookup, @Nullable ByteWriter output) {
+        if (record.isEmpty()) {
+            return false;
+        }
+        ByteReader value = skipRows(lookup);
+        boolean isPresent = value.readBoolean();
+        if (isPresent && output != null) {
+            int length = value.readVarInt();
+            output.writeBytes(value.array(), value.position(), length);
+        }
+        return isPresent;
     }
 
-    byte @Nullable [] getValue(int lookup) {
-        return values[lookup];
+    /** Replaces or, if {@code row} is null, deletes the row of {@code lookup}. Returns whether that changed it. */
+    boolean setRow(int lookup, @Nullable ByteWriter row) {
+        if (record.isEmpty() && row == null) {
+            return false;
+        }
+        initializeIfEmpty();
+        ByteReader value = skipRows(lookup);
+        int start = value.position();
+        boolean isPresent = value.readBoolean();
+        int rowOffset = value.skip(isPresent ? value.readVarInt() : 0);
+        if (row == null
+                ? !isPresent
+                : isPresent && Arrays.equals(value.array(), rowOffset, value.position(), row.array(), 0, row.size())) {
+            return false;
+        }
+        buffer.reset();
+        buffer.writeBoolean(row != null);
+        if (row == null) {
+            replaceRange(start, value.position(), 0);
+            deleteIfUnused();
+        } else {
+            buffer.writeVarInt(row.size());
+            int offset = replaceRange(start, value.position(), row.size());
+            System.arraycopy(row.array(), 0, record.bytes(), offset, row.size());
+        }
+        return true;
     }
 
-    void setValue(int lookup, byte @Nullable [] value) {
-        valueBytes += estimateValueBytes(value) - estimateValueBytes(values[lookup]);
-        values[lookup] = value;
+    void collectPartitions(IntArrayList partitions) {
+        partitions.clear();
+        if (!record.isEmpty()) {
+            ByteReader value = skipRows(lookupCount);
+            for (int remaining = value.readVarInt(); remaining > 0; remaining--) {
+                partitions.add(value.readVarInt());
+                value.readVarLong();
+            }
+        }
     }
 
     /** Returns 1 if {@code partition} gained its first reference, -1 if it lost its last, and otherwise 0. */
     int addReferences(int partition, long weight) {
-        int index = Arrays.binarySearch(partitions, 0, partitionCount, (char) partition);
-        long oldCount = index < 0 ? 0 : referenceCounts[index];
-        checkState(weight != 0 && oldCount + weight >= 0, "cannot add weight %s to %s references", weight, oldCount);
-        if (index < 0) {
-            insertPartition(-index - 1, partition, weight);
-            return 1;
-        }
-        referenceCounts[index] += weight;
-        if (referenceCounts[index] > 0) {
-            return 0;
-        }
-        moveTail(index + 1, index);
-        return -1;
-    }
-
-    @Override
-    protected boolean isEmpty() {
-        return partitionCount == 0 && valueBytes == 0;
-    }
-
-    @Override
-    protected void write(ByteWriter output) {
-        for (byte[] value : values) {
-            output.writeBoolean(value != null);
-            if (value != null) {
-                output.writeLengthPrefixed(value);
+        initializeIfEmpty();
+        ByteReader value = skipRows(lookupCount);
+        int countIndex = value.position() - record.valueOffset();
+        int partitionCount = value.readVarInt();
+        int start = value.position();
+        long oldCount = 0;
+        while (value.hasRemaining()) {
+            int listedPartition = value.readVarInt();
+            long listedCount = value.readVarLong();
+            if (listedPartition >= partition) {
+                oldCount = listedPartition == partition ? listedCount : 0;
+                break;
             }
+            start = value.position();
         }
-        output.writeVarInt(partitionCount);
-        for (int i = 0; i < partitionCount; i++) {
-            output.writeVarInt(partitions[i]);
-            output.writeVarLong(referenceCounts[i]);
+        checkState(weight != 0 && oldCount + weight >= 0, "cannot add weight %s to %s references", weight, oldCount);
+        buffer.reset();
+        if (oldCount + weight > 0) {
+            buffer.writeVarInt(partition);
+            buffer.writeVarLong(oldCount + weight);
+        }
+        replaceRange(start, oldCount == 0 ? start : value.position(), 0);
+        int transition = oldCount == 0 ? 1 : oldCount + weight == 0 ? -1 : 0;
+        if (transition != 0) {
+            buffer.reset();
+            buffer.writeVarInt(partitionCount + transition);
+            int countOffset = record.valueOffset() + countIndex;
+            replaceRange(countOffset, countOffset + ByteWriter.countVarLongBytes(partitionCount), 0);
+            deleteIfUnused();
+        }
+        return transition;
+    }
+
+    private ByteReader skipRows(int rowCount) {
+        ByteReader value = record.readValue();
+        for (int i = 0; i < rowCount; i++) {
+            value.skip(value.readBoolean() ? value.readVarInt() : 0);
+        }
+        return value;
+    }
+
+    /** Replaces a range of the page by {@link #buffer} and {@code trailingBytes} more, and returns the offset of those. */
+    private int replaceRange(int startOffset, int endOffset, int trailingBytes) {
+        int offset = record.resizeRange(
+                startOffset - record.valueOffset(), endOffset - startOffset, buffer.size() + trailingBytes);
+        System.arraycopy(buffer.array(), 0, record.bytes(), offset, buffer.size());
+        return offset + buffer.size();
+    }
+
+    private void initializeIfEmpty() {
+        if (record.isEmpty()) {
+            record.resize(lookupCount + 1);
+            Arrays.fill(record.bytes(), record.valueOffset(), record.valueOffset() + lookupCount + 1, (byte) 0);
         }
     }
 
-    @Override
-    protected void read(ByteReader input) {
-        for (int lookup = 0; lookup < values.length; lookup++) {
-            setValue(lookup, input.readBoolean() ? input.readLengthPrefixed() : null);
+    private void deleteIfUnused() {
+        if (record.valueLength() == lookupCount + 1) {
+            record.resize(0);
         }
-        partitionCount = input.readVarInt();
-        setCapacity(partitionCount);
-        for (int i = 0; i < partitionCount; i++) {
-            partitions[i] = (char) input.readVarInt();
-            referenceCounts[i] = input.readVarLong();
-        }
-    }
-
-    @Override
-    protected int estimateBytes() {
-        return 4 * ARRAY_OVERHEAD_BYTES + valueBytes + partitions.length * (Character.BYTES + Long.BYTES);
-    }
-
-    private void insertPartition(int index, int partition, long referenceCount) {
-        if (partitionCount == partitions.length) {
-            setCapacity(partitionCount + partitionCount / 2 + 1);
-        }
-        moveTail(index, index + 1);
-        partitions[index] = (char) partition;
-        referenceCounts[index] = referenceCount;
-    }
-
-    private void moveTail(int fromIndex, int toIndex) {
-        System.arraycopy(partitions, fromIndex, partitions, toIndex, partitionCount - fromIndex);
-        System.arraycopy(referenceCounts, fromIndex, referenceCounts, toIndex, partitionCount - fromIndex);
-        partitionCount += toIndex - fromIndex;
-    }
-
-    private void setCapacity(int capacity) {
-        partitions = Arrays.copyOf(partitions, capacity);
-        referenceCounts = Arrays.copyOf(referenceCounts, capacity);
-    }
-
-    private static int estimateValueBytes(byte @Nullable [] value) {
-        return value == null ? 0 : ARRAY_OVERHEAD_BYTES + value.length;
     }
 }

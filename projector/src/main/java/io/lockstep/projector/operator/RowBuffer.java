@@ -1,0 +1,50 @@
+package io.lockstep.projector.operator;
+
+import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.PackedRow;
+import java.util.Arrays;
+
+/** A reusable buffer for a row that an operator builds or holds. */
+public final class RowBuffer {
+    private final ByteWriter fields;
+    private final PackedRow row = new PackedRow();
+
+    public RowBuffer() {
+        this(new ByteWriter());
+    }
+
+    RowBuffer(ByteWriter fields) {
+        this.fields = fields;
+    }
+
+    /** Discards the previous row, and returns the writer for the fields of the next. */
+    public ByteWriter startRow() {
+        fields.resetAndTrim();
+        return fields;
+    }
+
+    public PackedRow finishRow() {
+        return row.wrap(fields.array(), 0, fields.size());
+    }
+
+    public PackedRow copyRow(PackedRow source) {
+        source.copyFields(0, source.fieldCount(), startRow());
+        return finishRow();
+    }
+
+    public PackedRow row() {
+        return row;
+    }
+
+    /** Returns whether this row has the same bytes as {@code other}. */
+    public boolean isIdentical(PackedRow other) {
+        return Arrays.equals(
+                row.array(), 0, row.length(), other.array(), other.offset(), other.offset() + other.length());
+    }
+
+    /** Frees the capacity that a wide row needed. */
+    public void clear() {
+        fields.resetAndTrim();
+        row.clear();
+    }
+}
