@@ -6,7 +6,7 @@ import io.lockstep.protocol.shard.ChangeEntry;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.ScanPage;
 import io.lockstep.protocol.shard.ShardMessage;
-import io.lockstep.protocol.shard.StreamRange;
+import io.lockstep.protocol.shard.StreamRangeWriter;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
@@ -148,20 +148,21 @@ final class FakeShards {
 
         void sendEntries() {
             List<Change> log = logs.get(demand.shardId());
-            ByteWriter headers = new ByteWriter();
-            List<byte[]> payloads = new ArrayList<>();
-            boolean isTruncated = sentIndex < truncatedIndexes[demand.shardId()];
-            createRange(sentIndex, null, isTruncated).writeTo(headers, payloads);
-            for (; !isTruncated && sentIndex < log.size(); sentIndex++) {
-                createRange(sentIndex + 1, log.get((int) sentIndex).entry().payload(), false)
-                        .writeTo(headers, payloads);
+            var ranges = new StreamRangeWriter();
+            if (sentIndex < truncatedIndexes[demand.shardId()]) {
+                beginRange(ranges).endTruncated();
+            } else {
+                beginRange(ranges).endEmpty();
+                for (; sentIndex < log.size(); sentIndex++) {
+                    beginRange(ranges)
+                            .endWithTransaction(log.get((int) sentIndex).entry().payload());
+                }
             }
-            rpc.endpoint().send(subscriber, new ShardMessage.StreamRanges(headers.toByteArray(), payloads));
+            rpc.endpoint().send(subscriber, ranges.takeMessage());
         }
 
-        private StreamRange createRange(long throughIndex, byte @Nullable [] payload, boolean isTruncated) {
-            return new StreamRange(
-                    demand.subscriptionId(), demand.epoch(), sentIndex, throughIndex, payload, -1, isTruncated, 0);
+        private StreamRangeWriter beginRange(StreamRangeWriter ranges) {
+            return ranges.beginRange(demand.subscriptionId(), demand.epoch(), -1, sentIndex);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.lockstep.view;
 
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
 import io.lockstep.protocol.cluster.ReplicaProgress;
@@ -16,6 +17,7 @@ import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.memory.Arena;
@@ -47,6 +49,7 @@ final class ViewWriter {
     private final MemoryBudget memory;
     private final PublishedReplicas published;
     private final Runnable onCutPublished;
+    private final CutAgeTimer applyTimer;
     private final CutHistory history;
     private final ReplicaSet replicaSet;
     /** The replicas that have requested a step, in the order of their requests. */
@@ -75,6 +78,7 @@ final class ViewWriter {
         this.published = published;
         this.onCutPublished = onCutPublished;
         loop = runtime.loop(Service.VIEW.lane());
+        applyTimer = new CutAgeTimer(WriteStage.APPLY, runtime.metrics(), loop, cluster);
         history = new CutHistory(cluster.latestCut().number());
         var rpc = RpcEndpoint.bind(runtime.network(), Service.VIEW.addressOn(runtime.nodeId()), this::onRequest);
         var subscriber = new StreamSubscriber(runtime.network(), Service.VIEW.lane(), cluster);
@@ -229,6 +233,7 @@ final class ViewWriter {
             }
         }
         published.setCommonCut(commonCut);
+        applyTimer.advanceTo(Math.min(commonCut, newestCut));
         onCutPublished.run();
     }
 

@@ -11,11 +11,9 @@ import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
-import io.lockstep.runtime.codec.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,11 +72,8 @@ public final class ChangeStreamClient {
     private void onMessage(Address sender, Message message) {
         long now = loop.nowNanos();
         boolean progressed = false;
-        StreamRanges ranges = (StreamRanges) message;
-        ByteReader headers = new ByteReader(ranges.headers());
-        Iterator<byte[]> payloads = ranges.payloads().iterator();
-        while (headers.hasRemaining()) {
-            StreamRange range = StreamRange.readFrom(headers, payloads);
+        StreamRangeCursor range = new StreamRangeCursor((StreamRanges) message);
+        while (range.next()) {
             ChangeSubscription subscription = subscriptions.get(range.subscriptionId());
             progressed |= subscription != null && subscription.accept(range, now);
         }

@@ -127,7 +127,7 @@ public final class ChangeSubscription {
     }
 
     /** Returns whether the consumer has something new to look at. */
-    boolean accept(StreamRange range, long now) {
+    boolean accept(StreamRangeCursor range, long now) {
         if (range.epoch() != epoch || range.afterIndex() < receivedIndex) {
             return false;
         }
@@ -135,7 +135,7 @@ public final class ChangeSubscription {
             connect(nodeId, now);
             return false;
         }
-        if (range.truncated()) {
+        if (range.isTruncated()) {
             truncatedNodeIds.add(nodeId);
             return isTruncated();
         }
@@ -161,7 +161,7 @@ public final class ChangeSubscription {
                 && (leaderId != failedNodeId || now - lastFailoverNanos > LEADER_RETRY_NANOS);
     }
 
-    private void append(StreamRange range, long now) {
+    private void append(StreamRangeCursor range, long now) {
         byte[] payload = range.payload();
         if (payload != null) {
             entries.addLast(new ChangeEntry(range.throughIndex(), payload));

@@ -150,8 +150,9 @@ public sealed interface ShardMessage extends Message {
             long cutIndex) {}
 
     /**
-     * The {@link StreamRange}s that one loop iteration produced for one subscriber. Each payload is an array of its
-     * own, so that a buffered entry retains no memory beyond what its subscription counts.
+     * What one loop iteration wrote to the {@link StreamRangeWriter} of one subscriber.
+     * Each payload is an array of its own, so that
+     * a buffered entry retains no memory beyond what its subscription counts.
      */
     record StreamRanges(byte[] headers, List<byte[]> payloads) implements ShardMessage, BulkMessage {}
 }

@@ -1,5 +1,6 @@
 package io.lockstep.replication.host;
 
+import com.google.common.collect.EvictingQueue;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.raft.EntryChannel;
 import io.lockstep.replication.raft.RaftLog;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the commands of all groups to one peer host in {@link EntryBatch}es, and translates each acknowledgement back
@@ -25,15 +25,17 @@ final class EntryBatcher implements EntryChannel {
     private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
     private static final int MAX_BATCH_BYTES = 96 << 10;
     private static final int ACKNOWLEDGEMENT_TIMEOUT_TICKS = 10;
+    private static final int MAX_SPARE_BATCH_COUNT = 4;
 
     private final Outbox outbox;
     private final Address peer;
     private final EntryView entry = new EntryView();
     private final ByteWriter entries = new ByteWriter();
     private final Queue<Batch> unacknowledgedBatches = new ArrayDeque<>();
+    private final Queue<Batch> spareBatches = EvictingQueue.create(MAX_SPARE_BATCH_COUNT);
 
     private Batch openBatch = new Batch();
-    private @Nullable Batch spareBatch;
+
     private long nextSequence;
     private long inFlightBytes;
 
@@ -85,8 +87,7 @@ final class EntryBatcher implements EntryChannel {
         unacknowledgedBatches.add(openBatch);
         outbox.sendEntries(peer, openBatch.sequence, entries);
         entries.resetAndTrim(MAX_BATCH_BYTES);
-        openBatch = spareBatch == null ? new Batch() : spareBatch;
-        spareBatch = null;
+        openBatch = spareBatches.isEmpty() ? new Batch() : spareBatches.remove();
     }
 
     void onAcknowledgement(EntryBatch.Acknowledgement acknowledgement) {
@@ -98,7 +99,7 @@ final class EntryBatcher implements EntryChannel {
                 runCallbacks(batch, acknowledgement.refusedOrdinals());
                 batch.callbacks.clear();
                 batch.indexes.clear();
-                spareBatch = batch;
+                spareBatches.add(batch);
                 return;
             }
         }

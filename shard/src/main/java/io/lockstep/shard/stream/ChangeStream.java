@@ -4,7 +4,7 @@ import com.google.common.collect.ObjectArrays;
 import io.lockstep.protocol.shard.EntryFormat;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemand;
 import io.lockstep.protocol.shard.ShardMessage.StreamDemands;
-import io.lockstep.protocol.shard.StreamRange;
+import io.lockstep.protocol.shard.StreamRangeWriter;
 import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogEntry;
 import io.lockstep.replication.LogPosition;
@@ -53,12 +53,12 @@ public final class ChangeStream {
         }
         subscriber.byteLimit = Math.max(subscriber.byteLimit, demand.byteLimit());
         subscriber.lastDemandNanos = loop.nowNanos();
-        subscriber.blockedEntryBytes = 0;
+        subscriber.isBlocked = false;
         if (demand.cutIndex() > group.commitIndex()) {
             group.markCommitted(new LogPosition(demand.cutTerm(), demand.cutIndex()));
         }
         // An empty range names the leader, and reveals a lost range as a gap.
-        subscriber.sendRange(subscriber.sentIndex, null, false);
+        subscriber.beginRange().endEmpty();
         sendCommitted();
     }
 
@@ -76,15 +76,15 @@ public final class ChangeStream {
                 return;
             }
             if (!first.hasCreditFor(entryBytes)) {
-                first.blockedEntryBytes = entryBytes;
-                first.sendRange(first.sentIndex, null, false);
+                first.isBlocked = true;
+                first.beginRange().endBlocked(entryBytes);
             } else if (group.tryViewEntry(index, entry)) {
                 byte[] payload = entry.toPayload();
                 for (Subscriber subscriber : subscribers) {
                     if (subscriber.sentIndex + 1 == index
                             && subscriber.canSend()
                             && subscriber.hasCreditFor(entryBytes)) {
-                        subscriber.sendEntry(index, payload);
+                        subscriber.sendNextEntry(payload);
                         byteCount += entryBytes;
                     }
                 }
@@ -148,7 +148,9 @@ public final class ChangeStream {
         private long sentBytes;
         private long byteLimit;
         private long lastDemandNanos;
-        private int blockedEntryBytes;
+        /** Whether nothing more can be sent before the next demand. */
+        private boolean isBlocked;
+
         private boolean reading;
 
         Subscriber(Address address, StreamDemand demand) {
@@ -161,7 +163,7 @@ public final class ChangeStream {
         }
 
         boolean canSend() {
-            return !reading && blockedEntryBytes == 0 && sentBytes < byteLimit;
+            return !reading && !isBlocked && sentBytes < byteLimit;
         }
 
         boolean hasCreditFor(int entryBytes) {
@@ -179,33 +181,26 @@ public final class ChangeStream {
 
         private void onRead(List<LogEntry> entries) {
             reading = false;
-            if (entries.isEmpty()) {
-                // The next demand renews the credit, and so repeats the read.
-                byteLimit = sentBytes;
-                sendRange(sentIndex, null, sentIndex + 1 < group.firstRetainedIndex());
-            } else {
-                entries.forEach(entry -> sendEntry(entry.index(), entry.payload()));
-                continuation.schedule();
+            isBlocked = entries.isEmpty();
+            entries.forEach(entry -> sendNextEntry(entry.payload()));
+            if (isBlocked && sentIndex + 1 < group.firstRetainedIndex()) {
+                beginRange().endTruncated();
             }
+            continuation.schedule();
         }
 
-        void sendEntry(long index, byte[] payload) {
-            boolean isTransaction = EntryFormat.isTransaction(payload);
-            sentBytes += isTransaction ? payload.length : 0;
-            sendRange(index, isTransaction ? payload : null, false);
+        void sendNextEntry(byte[] payload) {
+            if (EntryFormat.isTransaction(payload)) {
+                beginRange().endWithTransaction(payload);
+                sentBytes += payload.length;
+            } else {
+                beginRange().endWithOtherEntry();
+            }
+            sentIndex++;
         }
 
-        void sendRange(long throughIndex, byte @Nullable [] payload, boolean truncated) {
-            link.add(new StreamRange(
-                    subscriptionId,
-                    epoch,
-                    sentIndex,
-                    throughIndex,
-                    payload,
-                    group.leaderId(),
-                    truncated,
-                    blockedEntryBytes));
-            sentIndex = throughIndex;
+        StreamRangeWriter beginRange() {
+            return link.prepareWriter().beginRange(subscriptionId, epoch, group.leaderId(), sentIndex);
         }
     }
 }

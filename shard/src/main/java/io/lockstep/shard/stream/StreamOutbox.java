@@ -1,11 +1,9 @@
 package io.lockstep.shard.stream;
 
-import io.lockstep.protocol.shard.ShardMessage.StreamRanges;
-import io.lockstep.protocol.shard.StreamRange;
+import io.lockstep.protocol.shard.StreamRangeWriter;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.Endpoint;
 import io.lockstep.runtime.async.CoalescingTask;
-import io.lockstep.runtime.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,26 +38,22 @@ public final class StreamOutbox {
     /** The unsent ranges of all subscriptions of one endpoint. */
     final class Link {
         private final Address subscriber;
-        private final ByteWriter headers = new ByteWriter();
-
-        private List<byte[]> payloads = new ArrayList<>();
-        private long payloadBytes;
+        private final StreamRangeWriter ranges = new StreamRangeWriter();
         private int referenceCount;
 
         private Link(Address subscriber) {
             this.subscriber = subscriber;
         }
 
-        void add(StreamRange range) {
-            if (headers.size() == 0) {
+        /** Returns the writer for one more range. */
+        StreamRangeWriter prepareWriter() {
+            if (ranges.getSizeBytes() == 0) {
                 unflushedLinks.add(this);
                 flushTask.schedule();
-            }
-            range.writeTo(headers, payloads);
-            payloadBytes += range.payload() == null ? 0 : range.payload().length;
-            if (headers.size() + payloadBytes > MAX_PENDING_BYTES) {
+            } else if (ranges.getSizeBytes() > MAX_PENDING_BYTES) {
                 flush();
             }
+            return ranges;
         }
 
         void release() {
@@ -69,10 +63,8 @@ public final class StreamOutbox {
         }
 
         private void flush() {
-            if (headers.size() > 0) {
-                endpoint.send(subscriber, new StreamRanges(headers.takeBytes(), payloads));
-                payloads = new ArrayList<>(payloads.size() * 3 / 2);
-                payloadBytes = 0;
+            if (ranges.getSizeBytes() > 0) {
+                endpoint.send(subscriber, ranges.takeMessage());
             }
         }
     }
