@@ -82,7 +82,11 @@ public final class NodeProcess {
             runtime.start();
             runtime.listenForPeers(config.listen().peer());
             HttpService.start(
-                    config.listen().http(), config.listen().sql(), config.clientTls(), node::isCaughtUp, metrics);
+                    config.listen().http(),
+                    config.listen().sql(),
+                    config.clientTls() == null ? null : config.clientTls().http(),
+                    node::isCaughtUp,
+                    metrics);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitShutdown(node), "shutdown"));
             LOG.info("Node {} is joining the cluster through {}", runtime.nodeId(), config.seeds());
             runtime.listenForClients(
@@ -120,7 +124,7 @@ public final class NodeProcess {
 
     private static @Nullable ClientEncryption selectEncryption(ProcessConfig config) throws IOException {
         if (config.clientTls() != null) {
-            return new ClientEncryption(config.clientTls(), config.requiresClientTls());
+            return new ClientEncryption(config.clientTls().sql(), config.requiresClientTls());
         }
         return config.listen().sql().getAddress().isLoopbackAddress()
                 ? null

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,11 @@ public record ProcessConfig(
         PeerSettings peers,
         Map<Integer, String> seeds,
         ListenAddresses listen,
-        @Nullable SslContext clientTls,
+        @Nullable TlsContexts clientTls,
         boolean requiresClientTls) {
     /** The sockets of a node. */
     public record ListenAddresses(InetSocketAddress sql, InetSocketAddress peer, InetSocketAddress http) {}
+
+    /** A node's certificate, as its SQL and HTTP servers use it. */
+    public record TlsContexts(SslContext sql, SSLContext http) {}
 }

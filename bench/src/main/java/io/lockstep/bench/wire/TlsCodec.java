@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ final class TlsCodec {
 
     TlsCodec(ConnectionOptions options, HostAndPort host) throws IOException {
         SslContextBuilder context = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .endpointIdentificationAlgorithm(options.getSslMode().equals("verify-full") ? "HTTPS" : null);
         Path roots = options.findRootCertificates();
         if (!options.getSslMode().startsWith("verify")) {

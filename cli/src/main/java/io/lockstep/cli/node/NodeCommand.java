@@ -19,7 +19,6 @@ import io.lockstep.server.NodeProcess;
 import io.lockstep.server.ProcessConfig;
 import io.lockstep.server.ProcessConfig.ListenAddresses;
 import io.lockstep.sql.catalog.FeatureVersion;
-import io.netty.handler.ssl.SslContext;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -259,11 +258,11 @@ public final class NodeCommand implements Callable<Integer> {
                 .toString();
     }
 
-    private @Nullable SslContext loadClientTls() throws IOException {
+    private ProcessConfig.@Nullable TlsContexts loadClientTls() throws IOException {
         checkArgument(
                 (certificateFile == null) == (keyFile == null),
                 "--tls-certificate and --tls-key must be given together");
-        return certificateFile == null ? null : ClientTls.loadContext(certificateFile, requireNonNull(keyFile));
+        return certificateFile == null ? null : ClientTls.loadContexts(certificateFile, requireNonNull(keyFile));
     }
 
     private static String readSecret(String name, @Nullable Path file) throws IOException {

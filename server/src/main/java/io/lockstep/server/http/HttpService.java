@@ -10,14 +10,13 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.webjars.WebJarVersionLocator;
 
@@ -45,7 +44,7 @@ public final class HttpService {
     public static void start(
             InetSocketAddress httpAddress,
             InetSocketAddress sqlAddress,
-            @Nullable SslContext tls,
+            @Nullable SSLContext tls,
             BooleanSupplier readiness,
             PrometheusMeterRegistry metrics)
             throws IOException {
@@ -93,13 +92,13 @@ public final class HttpService {
         }
     }
 
-    private static HttpServer createServer(InetSocketAddress address, @Nullable SslContext tls) throws IOException {
+    private static HttpServer createServer(InetSocketAddress address, @Nullable SSLContext tls) throws IOException {
         try {
             if (tls == null) {
                 return HttpServer.create(address, 0);
             }
             HttpsServer server = HttpsServer.create(address, 0);
-            server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) tls).context()));
+            server.setHttpsConfigurator(new HttpsConfigurator(tls));
             return server;
         } catch (BindException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);

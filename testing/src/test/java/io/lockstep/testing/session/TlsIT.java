@@ -16,11 +16,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class TlsIT {
-    @Test
-    void clientVerifiesTheCertificateAndExchangesLargeMessages(@TempDir Path directory) throws Exception {
+    /** BoringSSL serves the first key type, and the JDK the second. */
+    @ParameterizedTest
+    @ValueSource(strings = {"rsa:2048", "ed25519"})
+    void clientVerifiesTheCertificateAndExchangesLargeMessages(String keyType, @TempDir Path directory)
+            throws Exception {
         Path certificate = directory.resolve("certificate.pem");
         Path key = directory.resolve("key.pem");
         Commands.run(
@@ -28,7 +33,7 @@ class TlsIT {
                         "req",
                         "-x509",
                         "-newkey",
-                        "rsa:2048",
+                        keyType,
                         "-nodes",
                         "-subj",
                         "/CN=localhost",

@@ -10,6 +10,7 @@ import io.lockstep.runtime.system.transport.SelfSignedCertificates;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -65,14 +66,17 @@ public final class ClusterSecret {
                             new Ed25519PrivateKeyParameters(seed).generatePublicKey()),
                     key,
                     "Ed25519");
+            // Netty's binding of BoringSSL does not support Ed25519 certificates.
             return new TlsContexts(
                     SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
                             .keyManager(key, certificate)
                             .trustManager(certificate)
                             .endpointIdentificationAlgorithm(null)
                             .protocols("TLSv1.3")
                             .build(),
                     SslContextBuilder.forServer(key, certificate)
+                            .sslProvider(SslProvider.JDK)
                             .trustManager(certificate)
                             .clientAuth(ClientAuth.REQUIRE)
                             .protocols("TLSv1.3")
