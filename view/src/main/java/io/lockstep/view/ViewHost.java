@@ -38,8 +38,7 @@ public final class ViewHost implements LocalViews {
                 (tables, cause) -> loop.execute(() -> requireNonNull(writer).onCorruption(tables, cause)));
         readService = new ReadService(runtime, cluster, published, memory.getReclaimer(), heap, tuning);
         loop.execute(() -> {
-            var started =
-                    new ViewWriter(runtime, cluster, memory, heap, admission, published, readService::onCutPublished);
+            var started = new ViewWriter(runtime, cluster, memory, heap, admission, published);
             reporter.addProgressSource(started::listProgress);
             writer = started;
         });

@@ -48,7 +48,6 @@ final class ViewWriter {
 
     private final MemoryBudget memory;
     private final PublishedReplicas published;
-    private final Runnable onCutPublished;
     private final CutAgeTimer applyTimer;
     private final CutHistory history;
     private final ReplicaSet replicaSet;
@@ -70,13 +69,11 @@ final class ViewWriter {
             MemoryBudget memory,
             ViewHeap heap,
             ReplicaAdmission admission,
-            PublishedReplicas published,
-            Runnable onCutPublished) {
+            PublishedReplicas published) {
 
         this.cluster = cluster;
         this.memory = memory;
         this.published = published;
-        this.onCutPublished = onCutPublished;
         loop = runtime.loop(Service.VIEW.lane());
         applyTimer = new CutAgeTimer(WriteStage.APPLY, runtime.metrics(), loop, cluster);
         history = new CutHistory(cluster.latestCut().number());
@@ -234,7 +231,6 @@ final class ViewWriter {
         }
         published.setCommonCut(commonCut);
         applyTimer.advanceTo(Math.min(commonCut, newestCut));
-        onCutPublished.run();
     }
 
     private void publishStatus() {

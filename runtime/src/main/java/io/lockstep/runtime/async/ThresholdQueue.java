@@ -73,8 +73,8 @@ public final class ThresholdQueue {
         return threshold <= value && threshold != NO_THRESHOLD;
     }
 
-    public int size() {
-        return waiters.size();
+    public boolean isEmpty() {
+        return waiters.isEmpty();
     }
 
     private void release(long value, int maxCount) {

@@ -27,12 +27,14 @@ final class PublicationWaiters {
     private static final long CLEAN_UP_DELAY_NANOS = SECONDS.toNanos(1);
 
     /** Without {@code tables}, the reads wait for the metadata of their dataflow. */
-    private record ReplicaQueue(@Nullable IndexTables tables, ThresholdQueue waiters) {}
+    private record ReplicaQueue(@Nullable IndexTables tables, ThresholdQueue waiters, Cancellable subscription) {}
 
     private final EventLoop loop;
     private final ClusterView cluster;
     private final TimeoutQueue timeouts;
+    /** A released read may add a queue during the iteration. */
     private final List<ReplicaQueue> queues = new CopyOnWriteArrayList<>();
+
     private final AtomicBoolean isReleaseScheduled = new AtomicBoolean();
     private final Runnable releaseTask = this::releaseWaiters;
     private final CoalescingTask cleanUpTask;
@@ -43,8 +45,7 @@ final class PublicationWaiters {
         this.loop = loop;
         this.cluster = cluster;
         this.timeouts = new TimeoutQueue(loop);
-        this.cleanUpTask = CoalescingTask.withDelay(
-                loop, CLEAN_UP_DELAY_NANOS, () -> queues.removeIf(queue -> queue.waiters.size() == 0));
+        this.cleanUpTask = CoalescingTask.withDelay(loop, CLEAN_UP_DELAY_NANOS, this::removeEmptyQueues);
         cluster.addMetadataListener(loop, () -> queues.forEach(queue -> queue.waiters.releaseAll()));
     }
 
@@ -69,15 +70,6 @@ final class PublicationWaiters {
     }
 
     /** Thread-safe. */
-    void onCutPublished() {
-        for (ReplicaQueue queue : queues) {
-            if (queue.tables != null && queue.waiters.isReachedBy(queue.tables.getPublishedCut())) {
-                scheduleRelease();
-                return;
-            }
-        }
-    }
-
     private void scheduleRelease() {
         if (!isReleaseScheduled.getAndSet(true)) {
             loop.execute(releaseTask);
@@ -112,8 +104,25 @@ final class PublicationWaiters {
                 return queue;
             }
         }
-        queues.add(new ReplicaQueue(tables, new ThresholdQueue(timeouts)));
+        ThresholdQueue waiters = new ThresholdQueue(timeouts);
+        Cancellable subscription = tables == null
+                ? Cancellable.NONE
+                : tables.addPublicationListener(() -> {
+                    if (waiters.isReachedBy(tables.getPublishedCut())) {
+                        scheduleRelease();
+                    }
+                });
+        queues.add(new ReplicaQueue(tables, waiters, subscription));
         return queues.getLast();
+    }
+
+    private void removeEmptyQueues() {
+        for (ReplicaQueue queue : queues) {
+            if (queue.waiters.isEmpty()) {
+                queue.subscription.cancel();
+                queues.remove(queue);
+            }
+        }
     }
 
     private static long getPublishedCut(@Nullable IndexTables tables) {

@@ -64,11 +64,6 @@ final class ReadServer {
         execute(new PendingRead(shape, read, loop.nowNanos(), responder));
     }
 
-    /** Thread-safe. */
-    void wakeWaiters() {
-        cutWaiters.onCutPublished();
-    }
-
     private void execute(PendingRead pending) {
         switch (pending.shape().resolve(pending.read().request(), pending.read().acceptsLag())) {
             case ShapeReader.ReadableCut readable -> readFromMemory(pending, readable);

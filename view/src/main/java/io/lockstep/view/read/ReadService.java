@@ -60,11 +60,6 @@ public final class ReadService implements LocalViews {
         return getServer(lane).prepare(shape);
     }
 
-    /** Wakes the reads that wait for a cut. Thread-safe. */
-    public void onCutPublished() {
-        servers.forEach(ReadServer::wakeWaiters);
-    }
-
     /** Calls {@link GuardedReader#read}, and offers the evicted blocks that it loaded to the cache, unless it is part of a scan. */
     @Nullable
     Page readPage(GuardedReader reader, ShapeReader.ReadableCut readable, ReadRequest request, ByteWriter output) {

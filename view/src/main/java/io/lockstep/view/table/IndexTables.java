@@ -5,6 +5,7 @@ import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.protocol.stream.Frame;
+import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
@@ -45,6 +47,7 @@ public final class IndexTables {
     private final BlockSource blockSource;
     private final WriteQuota quota;
     private final LongAdder readCost = new LongAdder();
+    private final List<Runnable> publicationListeners = new CopyOnWriteArrayList<>();
     private volatile long publishedCut = -1;
     private volatile Retention retention;
     private volatile boolean mayHaveErrors;
@@ -211,6 +214,13 @@ public final class IndexTables {
     public void publish(long cut) {
         mayHaveErrors = rangeErrors.getEntryCount() + partitionErrors.getEntryCount() > 0;
         publishedCut = cut;
+        publicationListeners.forEach(Runnable::run);
+    }
+
+    /** Runs {@code listener} after each {@link #publish}, on the writer's thread, which need not be an event loop. Thread-safe. */
+    public Cancellable addPublicationListener(Runnable listener) {
+        publicationListeners.add(listener);
+        return () -> publicationListeners.remove(listener);
     }
 
     public void setRetention(Retention value) {
