@@ -82,6 +82,15 @@ public final class BackendMessages {
         endMessage(out, start);
     }
 
+    /** Writes a {@code value} that is already encoded, and has no zero byte. */
+    public static void writeParameterStatus(ByteWriter out, String name, ByteWriter value) {
+        int start = beginMessage(out, 'S');
+        writeString(out, name);
+        out.writeBytes(value.array(), 0, value.size());
+        out.writeByte(0);
+        endMessage(out, start);
+    }
+
     public static void writeBackendKeyData(ByteWriter out, int processId, int secretKey) {
         int start = beginMessage(out, 'K');
         out.writeInt(processId);

@@ -1,6 +1,7 @@
 package io.lockstep.gateway.lane;
 
 import io.lockstep.gateway.token.Token;
+import io.lockstep.gateway.token.TokenEncoder;
 import io.lockstep.pgwire.BackendMessages;
 import io.lockstep.runtime.codec.ByteWriter;
 
@@ -11,21 +12,29 @@ import io.lockstep.runtime.codec.ByteWriter;
 public final class TokenReporter {
     public static final String PARAMETER_NAME = "lockstep.token";
 
+    private final TokenEncoder encoder = new TokenEncoder();
+    private final ByteWriter text = new ByteWriter();
     private final ByteWriter cachedMessage = new ByteWriter();
     private long cachedClusterId;
     private long cachedCut = Token.NO_CUT;
 
     public void writeStatus(ByteWriter out, Token token, long clusterId) {
         if (token.positionCount() > 0) {
-            BackendMessages.writeParameterStatus(out, PARAMETER_NAME, token.encode(clusterId));
+            writeMessage(out, token, clusterId);
             return;
         }
         if (token.cut() != cachedCut || clusterId != cachedClusterId) {
             cachedClusterId = clusterId;
             cachedCut = token.cut();
             cachedMessage.reset();
-            BackendMessages.writeParameterStatus(cachedMessage, PARAMETER_NAME, token.encode(clusterId));
+            writeMessage(cachedMessage, token, clusterId);
         }
         out.writeBytes(cachedMessage.array(), 0, cachedMessage.size());
+    }
+
+    private void writeMessage(ByteWriter out, Token token, long clusterId) {
+        text.reset();
+        encoder.writeText(token, clusterId, text);
+        BackendMessages.writeParameterStatus(out, PARAMETER_NAME, text);
     }
 }

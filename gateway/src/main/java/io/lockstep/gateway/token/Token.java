@@ -1,6 +1,7 @@
 package io.lockstep.gateway.token;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
@@ -114,7 +115,13 @@ public final class Token {
     }
 
     public String encode(long clusterId) {
-        ByteWriter out = new ByteWriter(32);
+        ByteWriter text = new ByteWriter();
+        new TokenEncoder().writeText(this, clusterId, text);
+        return new String(text.array(), 0, text.size(), US_ASCII);
+    }
+
+    /** Writes the binary form to {@code out}, which is empty. */
+    void writeContent(ByteWriter out, long clusterId) {
         out.writeByte(FORMAT_VERSION);
         out.writeLong(clusterId);
         out.writeVarLong(cut);
@@ -123,7 +130,6 @@ public final class Token {
             out.writeVarLong(logIndexes[i]);
         }
         out.writeInt(Checksums.computeCrc32c(out.array(), 0, out.size()));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
     }
 
     /** Parses the output of {@link #encode}, and throws 22023 for any other text or another cluster's token. */
