@@ -46,7 +46,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Two view replicas of a {@link ViewModel}, a node with only a client, and stand-ins for the projector and controller. */
-final class SimulatedViews {
+public final class SimulatedViews {
     static final List<Integer> VIEW_NODE_IDS = List.of(0, 1);
     static final int GATEWAY_NODE_ID = 2;
     static final int PROJECTOR_NODE_ID = 3;
@@ -212,11 +212,11 @@ final class SimulatedViews {
         };
     }
 
-    static Cut createCut(long number) {
+    public static Cut createCut(long number) {
         return new Cut(number, 0, 0, new long[1], new long[1]);
     }
 
-    private static ClusterMetadata createMetadata() {
+    public static ClusterMetadata createMetadata() {
         Map<Integer, ClusterNode> nodes = new TreeMap<>();
         for (int nodeId : VIEW_NODE_IDS) {
             nodes.put(

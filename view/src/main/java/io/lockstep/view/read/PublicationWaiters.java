@@ -117,12 +117,10 @@ final class PublicationWaiters {
     }
 
     private void removeEmptyQueues() {
-        for (ReplicaQueue queue : queues) {
-            if (queue.waiters.isEmpty()) {
-                queue.subscription.cancel();
-                queues.remove(queue);
-            }
-        }
+        List<ReplicaQueue> emptyQueues =
+                queues.stream().filter(queue -> queue.waiters.isEmpty()).toList();
+        emptyQueues.forEach(queue -> queue.subscription.cancel());
+        queues.removeAll(emptyQueues);
     }
 
     private static long getPublishedCut(@Nullable IndexTables tables) {
