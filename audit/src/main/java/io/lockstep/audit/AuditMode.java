@@ -17,6 +17,11 @@ enum AuditMode {
         return this == BACKGROUND;
     }
 
+    /** Returns the buckets of all partitions together. More buckets only locate a difference more precisely. */
+    int getMaxBucketCount() {
+        return isBackground() ? 1 << 10 : 1 << 16;
+    }
+
     /** Returns a worker on {@code nodeId}. All background jobs use the same one, and so share its CPU budget. */
     Address getWorker(int nodeId, long ordinal) {
         return AuditPlacement.getWorker(nodeId, isBackground() ? 0 : ordinal);

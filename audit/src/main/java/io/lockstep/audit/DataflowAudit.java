@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 
 /** The state and the steps of a {@link RelationAudit} for one dataflow. */
 final class DataflowAudit {
-    private static final int MAX_TOTAL_BUCKET_COUNT = 1 << 16;
     private static final int MAX_SAMPLED_REPLICAS = 3;
 
     private final AuditMode mode;
@@ -38,7 +37,7 @@ final class DataflowAudit {
         int digestCount = partitionCount
                 + dataflow.viewNodeIds().stream().mapToInt(List::size).sum();
         bucketCount = Math.clamp(
-                digestBytes / RowDigests.BYTES_PER_BUCKET / digestCount, 1, MAX_TOTAL_BUCKET_COUNT / partitionCount);
+                digestBytes / RowDigests.BYTES_PER_BUCKET / digestCount, 1, mode.getMaxBucketCount() / partitionCount);
         reference = new ReferenceQuery(context, definition, cut, bucketCount, mode, false);
         expected = RowDigests.createEmpty(bucketCount * partitionCount);
         for (int partition = 0; partition < partitionCount; partition++) {

@@ -1,5 +1,6 @@
 package io.lockstep.audit;
 
+import io.lockstep.runtime.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.audit.AuditMessage;
@@ -26,6 +27,7 @@ final class ExchangeWriter {
     /** The limit of all channels together, unless each would get less than a page. */
     private static final int MAX_BUFFER_BYTES = 768 << 10;
 
+    private final EventLoop loop;
     private final long producerId;
     private final RowSource input;
     private final int columnCount;
@@ -35,11 +37,16 @@ final class ExchangeWriter {
     private @Nullable SqlError failure;
     private boolean isFetching;
     private boolean isInputConsumed;
+    private boolean isClosed;
+
+    /** While it is set, another thread may be writing the buffers of the channels. */
+    private boolean isPartitioning;
 
     /** Creates a writer that sends the first {@code columnCount} values of each row to the consumer with the index that {@code partitioner} returns. */
     ExchangeWriter(
-            long producerId, RowSource input, int columnCount, int consumerCount, ToIntFunction<Object[]> partitioner) {
-        this.producerId = producerId;
+            EventLoop loop, RowSource input, int columnCount, int consumerCount, ToIntFunction<Object[]> partitioner) {
+        this.loop = loop;
+this.producerId = loop.random().nextLong();
         this.input = input;
         this.columnCount = columnCount;
         this.maxChannelBytes = getMaxChannelBytes(consumerCount);
@@ -69,6 +76,7 @@ final class ExchangeWriter {
     }
 
     void close() {
+        isClosed = true;
         input.close();
     }
 
@@ -77,6 +85,9 @@ final class ExchangeWriter {
     }
 
     private void advance() {
+        if (isPartitioning || isClosed) {
+            return;
+        }
         channels.forEach(Channel::sendPageIfReady);
         if (failure == null
                 && !isFetching
@@ -88,19 +99,22 @@ final class ExchangeWriter {
     }
 
     private void partitionPage(RowPage page) {
-        isFetching = false;
-        isInputConsumed = page.isLast();
-        try {
-            for (Object[] row : page.rows()) {
-                PackedRows.append(channels.get(partitioner.applyAsInt(row)).rows, Arrays.copyOf(row, columnCount));
-            }
-        } catch (RuntimeException e) {
-            failure = SqlException.convertFailure(e, "cannot compute the key of an exchange");
-        }
-        advance();
+        isPartitioning = true;
+        Runnable onPartitioned = () -> {
+            isPartitioning = false;
+            isFetching = false;
+            isInputConsumed = page.isLast();
+            advance();
+        };
+        WideRows.consumePage(loop, page, this::appendRow, onPartitioned, this::fail);
+    }
+
+    private void appendRow(Object[] row) {
+        PackedRows.append(channels.get(partitioner.applyAsInt(row)).rows, Arrays.copyOf(row, columnCount));
     }
 
     private void fail(SqlError error) {
+        isPartitioning = false;
         failure = error;
         advance();
     }

@@ -36,13 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one worker's {@link DistributedPlan} with the batch executor, and digests its rows. */
 final class ReferenceWorker {
-    private static final int MAX_IDLE_SCRATCH_BYTES = 128 << 10;
-    /** The widest row that a job computes unless it is exclusive. */
-    private static final int MAX_SHARED_RESULT_ROW_BYTES = 1 << 20;
-
-    private static final SqlError WIDE_ROW =
-            new SqlError(SqlState.OUT_OF_MEMORY, "a row is too wide for an audit that shares its node");
-
     /** Between two pauses the CPU caches are lost, and a row operation takes 2 to 4 microseconds on a busy node. */
     private static final int BACKGROUND_SLICE_WORK_UNITS = 96;
 
@@ -57,7 +50,6 @@ final class ReferenceWorker {
     private final BitSet sampledBuckets = new BitSet();
     private final List<AuditMessage.ExpectedRow> sampledRows = new ArrayList<>();
     private final SampledRow.Sampler sampler = new SampledRow.Sampler();
-    private final ByteWriter scratch = new ByteWriter();
     private boolean isCancelled;
 
     ReferenceWorker(AuditContext context, long jobId, AuditJob.DigestReference job) {
@@ -65,14 +57,14 @@ final class ReferenceWorker {
         this.jobId = jobId;
         this.job = job;
         this.workerIndex = job.workers().indexOf(context.address());
-        this.plan = new DistributedPlan(job.definition().plan(), workerIndex);
+        this.plan = new DistributedPlan(createQuery(job), workerIndex);
         job.sampledBuckets().forEach(sampledBuckets::set);
     }
 
     /** Returns the heap of one worker of a job that is not exclusive, besides that of its operators. */
     static long estimateHeapBytes(AuditJob.DigestReference job) {
         long exchangeCount =
-                new DistributedPlan(job.definition().plan(), 0).exchanges().size();
+                new DistributedPlan(createQuery(job), 0).exchanges().size();
         TableScans.Prefetch prefetch = choosePrefetch(job);
         return (long) job.bucketCount() * job.definition().viewPartitions() * RowDigests.BYTES_PER_BUCKET
                 + Math.max(1, exchangeCount) * prefetch.pageCount() * prefetch.pageBytes()
@@ -102,76 +94,72 @@ final class ReferenceWorker {
         writers.forEach(ExchangeWriter::sendKeepAlives);
     }
 
-    private void digestPages(RowSource rows, RowDigests digests, Runnable onEnd, Consumer<SqlError> onError) {
-        rows.fetch(
-                page -> digestPage(
-                        page,
-                        digests,
-                        page.isLast() ? onEnd : () -> digestPages(rows, digests, onEnd, onError),
-                        onError),
-                onError);
-    }
-
-    private void digestPage(RowPage page, RowDigests digests, Runnable onDone, Consumer<SqlError> onError) {
-        Runnable digestRows = () -> {
-            page.rows().forEach(row -> digestRow(row, digests));
-            scratch.resetAndTrim(MAX_IDLE_SCRATCH_BYTES);
-        };
-        if (!hasWideRow(page)) {
-            digestRows.run();
-            onDone.run();
-            return;
-        }
-        context.loop()
-                .runBlocking(
-                        Executors.callable(digestRows, true),
-                        _ -> {
-                            if (!isCancelled) {
-                                onDone.run();
-                            }
-                        },
-                        failure -> onError.accept(SqlException.convertFailure(failure, "cannot digest a row")));
-    }
-
-    /** A wide row ends its page. */
-    private static boolean hasWideRow(RowPage page) {
-        return !page.rows().isEmpty() && Values.estimateRowBytes(page.rows().getLast()) > MAX_SHARED_RESULT_ROW_BYTES;
-    }
-
-    private void digestRow(Object[] row, RowDigests digests) {
+    /** Only a job that samples rows needs their values. Any other needs the hash, after the value that selects the partition. */
+    private static Plan createQuery(AuditJob.DigestReference job) {
         DataflowDefinition definition = job.definition();
-        int partition = definition.viewPartitions() == 1
-                ? 0
-                : getPartition(row[definition.keys().getFirst().column()], definition.viewPartitions());
-        long rowHash = RowDigests.hashRow(row, scratch);
-        int bucket = partition * job.bucketCount() + RowDigests.getBucket(rowHash, job.bucketCount());
+        if (!job.sampledBuckets().isEmpty()) {
+            return definition.plan();
+        }
+        BitSet keptColumns = new BitSet();
+        keptColumns.set(definition.keys().getFirst().column(), definition.viewPartitions() > 1);
+        return HashPushdown.hashRows(definition.plan(), keptColumns);
+    }
+
+    private void digestPages(RowSource rows, RowDigests digests, Runnable onEnd, Consumer<SqlError> onError) {
+        Consumer<Object[]> digestRow =
+                sampledBuckets.isEmpty() ? row -> addHashedRow(row, digests) : row -> addWholeRow(row, digests);
+        Consumer<RowPage> onDigested = page -> {
+            if (isCancelled) {
+                return;
+            }
+            if (page.isLast()) {
+                onEnd.run();
+            } else {
+                digestPages(rows, digests, onEnd, onError);
+            }
+        };
+        rows.fetch(page -> WideRows.consumePage(context.loop(), page, digestRow, () -> onDigested.accept(page), onError), onError);
+    }
+
+    private void addHashedRow(Object[] row, RowDigests digests) {
+        long rowHash = RowDigests.finishRowHash((Long) row[row.length - 1]);
+        digests.addToBucket(getBucket(row[0], rowHash), rowHash, 1);
+    }
+
+    private void addWholeRow(Object[] row, RowDigests digests) {
+        long rowHash = RowDigests.hashRow(row);
+        int bucket = getBucket(row[job.definition().keys().getFirst().column()], rowHash);
         digests.addToBucket(bucket, rowHash, 1);
         if (sampledBuckets.get(bucket)) {
             sampledRows.add(new AuditMessage.ExpectedRow(bucket, sampler.sampleRow(rowHash, () -> row)));
         }
     }
 
-    private int getPartition(@Nullable Object value, int partitionCount) {
-        scratch.reset();
-        KeyCodec.writeValue(scratch, value);
-        return KeyCodec.partitionOfHash(KeyCodec.hash(scratch.array(), 0, scratch.size()), partitionCount);
+    /** Ignores {@code partitionKey} if the view has one partition. */
+    private int getBucket(@Nullable Object partitionKey, long rowHash) {
+        int partitionCount = job.definition().viewPartitions();
+        int partition = partitionCount == 1 ? 0 : KeyCodec.partitionOfValue(partitionKey, partitionCount);
+        return partition * job.bucketCount() + RowDigests.getBucket(rowHash, job.bucketCount());
     }
 
     private ExchangeWriter createWriter(DistributedPlan.Exchange exchange) {
-        // The executor computes the key as an extra column, because it keeps costly expressions off the event loop.
-        List<Expression> columns = new ArrayList<>(Plans.getColumnReferences(exchange.input()));
-        int columnCount = columns.size();
+        Plan input = exchange.input();
+        int columnCount = input.types().size();
         Expression key = exchange.key();
-        if (key != null) {
+        int keyColumn = key instanceof Expression.Column column ? column.index() : columnCount;
+        if (key != null && keyColumn == columnCount) {
+            // The executor computes the key as an extra column, because it keeps costly expressions off the event loop.
+            List<Expression> columns = new ArrayList<>(Plans.getColumnReferences(input));
             columns.add(key);
+            input = new Plan.Project(input, columns);
         }
         int[] workerIndexByShard = Ints.toArray(job.workerIndexByShard());
         return new ExchangeWriter(
-                context.loop().random().nextLong(),
-                execute(key == null ? exchange.input() : new Plan.Project(exchange.input(), columns)),
+context.loop(),
+                execute(input),
                 columnCount,
                 job.workers().size(),
-                row -> key == null ? 0 : workerIndexByShard[getPartition(row[columnCount], workerIndexByShard.length)]);
+                row -> key == null ? 0 : workerIndexByShard[KeyCodec.partitionOfValue(row[keyColumn], workerIndexByShard.length)]);
     }
 
     private RowSource execute(Plan fragment) {
@@ -182,8 +170,8 @@ final class ReferenceWorker {
                 TuningConfig.DEFAULT,
                 context.getExecutor(job.isBackground()),
                 job.isBackground() ? BACKGROUND_SLICE_WORK_UNITS : DETAILED_SLICE_WORK_UNITS);
-        RowSource rows = new QueryExecution(fragment, EvaluationContext.EMPTY, this::openScan, resources);
-        return job.isExclusive() ? rows : new NarrowRowSource(rows);
+        RowSource rows = new QueryExecution(fragment, EvaluationContext.EMPTY, createScans(), resources);
+        return job.isExclusive() ? rows : WideRows.refuseIn(rows);
     }
 
     private static TableScans.Prefetch choosePrefetch(AuditJob.DigestReference job) {
@@ -191,42 +179,21 @@ final class ReferenceWorker {
         return job.isExclusive() ? prefetch : prefetch.withoutWideRows();
     }
 
-    private RowSource openScan(ScanQuery query) {
-        if (query.scan() instanceof Plan.TableScan) {
-            return new TableScans(
-                            context.scanner(),
-                            job.cut(),
-                            PortableContext.NONE,
-                            shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
-                            choosePrefetch(job),
-                            ScanMemory.createUnshared(context.loop()))
-                    .openScan(query);
-        }
-        int exchangeIndex = DistributedPlan.getExchangeIndex(query.scan());
+    private WorkerScans createScans() {
+        TableScans tables = new TableScans(
+                context.scanner(),
+                job.cut(),
+                PortableContext.NONE,
+                shardId -> job.workerIndexByShard().get(shardId) == workerIndex,
+                choosePrefetch(job),
+                ScanMemory.createUnshared(context.loop()));
+        return new WorkerScans(tables, this::openExchange);
+    }
+
+    private RowSource openExchange(int exchangeIndex) {
         return new ExchangeReader(
                 context.workers(),
                 job.workers(),
                 pageIndex -> new AuditMessage.FetchRows(jobId, exchangeIndex, workerIndex, pageIndex));
-    }
-
-    /** Fails at the first page that has a wide row. Such a row ends its page. */
-    private record NarrowRowSource(RowSource input) implements RowSource {
-        @Override
-        public void fetch(Consumer<RowPage> onPage, Consumer<SqlError> onError) {
-            input.fetch(
-                    page -> {
-                        if (hasWideRow(page)) {
-                            onError.accept(WIDE_ROW);
-                        } else {
-                            onPage.accept(page);
-                        }
-                    },
-                    onError);
-        }
-
-        @Override
-        public void close() {
-            input.close();
-        }
     }
 }

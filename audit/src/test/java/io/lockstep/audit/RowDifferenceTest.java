@@ -56,6 +56,6 @@ class RowDifferenceTest {
     }
 
     private SampledRow sampleRow(@Nullable Object... row) {
-        return sampler.sampleRow(RowDigests.hashRow(row, new ByteWriter()), () -> row);
+        return sampler.sampleRow(RowDigests.hashRow(row), () -> row);
     }
 }

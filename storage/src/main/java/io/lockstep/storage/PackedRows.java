@@ -1,5 +1,6 @@
 package io.lockstep.storage;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
@@ -75,12 +76,13 @@ public final class PackedRows {
 
     /** Returns a list that decodes a row whenever it is read, which spreads the work over the reader's time slices. */
     public static <T> List<T> decodeLazily(byte[] packed, RowDecoder<T> decoder) {
-        IntStream.Builder builder = IntStream.builder();
+        IntArrayList offsetsAndLengths = new IntArrayList();
         for (ByteReader input = new ByteReader(packed); input.hasRemaining(); ) {
             int length = input.readVarInt();
-            builder.add(input.skip(length)).add(length);
+            offsetsAndLengths.add(input.skip(length));
+offsetsAndLengths.add(length);
         }
-        return new LazyList<>(packed, builder.build().toArray(), decoder);
+        return new LazyList<>(packed, offsetsAndLengths.toIntArray(), decoder);
     }
 
     public static void append(ByteWriter output, @Nullable Object[] row) {

@@ -216,7 +216,7 @@ class ViewRecoveryTest {
         var audit = new ViewAuditClient(views.simulation.node(GATEWAY_NODE_ID).process(), 0);
         RowDigests expected = RowDigests.createEmpty(16);
         PackedRows.decode(views.model.computeRows(ReadRequest.ofPartition(0, 1), 1))
-                .forEach(row -> expected.addRowHash(RowDigests.hashRow(row, new ByteWriter())));
+                .forEach(row -> expected.addRowHash(RowDigests.hashRow(row)));
         int columnCount = ViewModel.SHAPE.outputs().size();
         Supplier<Boolean> verifyStorage = () -> views.call(
                 GATEWAY_NODE_ID,

@@ -83,12 +83,28 @@ public record TableScans(
                 this, table, path, ScanFragment.create(table, path.residual(), reduction, context), decoder::decodeRow);
     }
 
+    /** Returns whether {@link #openOutputs} accepts {@code query}. */
+    public static boolean computesOutputs(ScanQuery query) {
+        return query.order().isEmpty()
+                && !query.isVolatile()
+                && ScanFragment.Projection.acceptsOutputs(query.outputs());
+    }
+
+    /** See {@link ScanProvider#openOutputs}. */
+    public RowSource openOutputs(ScanQuery query) {
+        return openReduced(query, new ScanFragment.Projection(query.outputs()));
+    }
+
     /** See {@link ScanProvider#openPartialAggregate}. */
     public RowSource openPartialAggregate(ScanQuery query, ScanFragment.Groups groups) {
+        return openReduced(query, groups);
+    }
+
+    private RowSource openReduced(ScanQuery query, ScanFragment.Reduction reduction) {
         Table table = getTable(query);
         AccessPath path = query.getAccessPath(table.getPrimaryKeyOrder());
         return new TableRowSource(
-                this, table, path, ScanFragment.create(table, path.residual(), groups, context), RowCodec::decode);
+                this, table, path, ScanFragment.create(table, path.residual(), reduction, context), RowCodec::decode);
     }
 
     private static Table getTable(ScanQuery query) {

@@ -1,5 +1,7 @@
 package io.lockstep.protocol.view;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import io.lockstep.storage.FieldHashes;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.FieldType;
@@ -21,50 +23,27 @@ public record RowDigests(long[] hashSums, long[] rowCounts) {
     }
 
     /** Hashes all output columns. Equal values, such as 1.0 and 1.00, hash equally. */
-    public static long hashRow(Object[] row, ByteWriter scratch) {
-        scratch.reset();
-        RowCodec.write(scratch, row);
-        return hashCanonicalForm(scratch.array(), 0, scratch.size(), scratch);
+    public static long hashRow(Object[] row) {
+        long sum = 0;
+        for (int position = 0; position < row.length; position++) {
+            sum += FieldHashes.hashValue(position, row[position]);
+        }
+        return finishRowHash(sum);
     }
 
     /** Returns {@link #hashRow} of a row in the {@link RowCodec} encoding, without decoding it. */
-    public static long hashStoredRow(byte[] bytes, int offset, int length, ByteWriter scratch) {
-        scratch.reset();
-        return hashCanonicalForm(bytes, offset, offset + length, scratch);
+    public static long hashStoredRow(byte[] bytes, int offset, int length) {
+        long sum = 0;
+        int position = 0;
+        for (int field = offset; field < offset + length; field = RowCodec.skipField(bytes, field)) {
+            sum += FieldHashes.hashField(position++, bytes, field);
+        }
+        return finishRowHash(sum);
     }
 
-    /** Appends the row to {@code output}, normalizing the types whose equal values can differ in bytes. */
-    private static long hashCanonicalForm(byte[] bytes, int start, int end, ByteWriter output) {
-        int outputStart = output.size();
-        int copiedEnd = start;
-        for (int field = start; field < end; field = RowCodec.skipField(bytes, field)) {
-            FieldType type = RowCodec.typeAt(bytes, field);
-            if (type == FieldType.DECIMAL || type == FieldType.DOUBLE || type == FieldType.ARRAY) {
-                output.writeBytes(bytes, copiedEnd, field + 1 - copiedEnd);
-                copiedEnd = RowCodec.skipField(bytes, field);
-                if (type == FieldType.DECIMAL) {
-                    writeWithoutTrailingZeros(bytes, RowCodec.payloadOffset(bytes, field), copiedEnd, output);
-                } else {
-                    KeyCodec.writeValue(output, RowCodec.readValue(bytes, field));
-                }
-            }
-        }
-        if (copiedEnd == start) {
-            return KeyCodec.hash(bytes, start, end - start);
-        }
-        output.writeBytes(bytes, copiedEnd, end - copiedEnd);
-        return KeyCodec.hash(output.array(), outputStart, output.size() - outputStart);
-    }
-
-    private static void writeWithoutTrailingZeros(byte[] decimalText, int start, int end, ByteWriter output) {
-        int significantEnd = start;
-        while (significantEnd < end && decimalText[significantEnd] != '.') {
-            significantEnd++;
-        }
-        for (int digit = significantEnd + 1; digit < end; digit++) {
-            significantEnd = decimalText[digit] == '0' ? significantEnd : digit + 1;
-        }
-        output.writeLengthPrefixed(decimalText, start, significantEnd - start);
+    /** Mixes the sum of a row's {@link FieldHashes}. Otherwise two rows could swap a value without changing a digest. */
+    public static long finishRowHash(long fieldHashSum) {
+        return HashCommon.murmurHash3(fieldHashSum);
     }
 
     public static int getBucket(long rowHash, int bucketCount) {

@@ -34,8 +34,8 @@ class RowDigestsTest {
 
     private static long hashRow(@Nullable Object... row) {
         byte[] stored = RowCodec.encode(row);
-        long hash = RowDigests.hashRow(row, new ByteWriter(1));
-        assertThat(RowDigests.hashStoredRow(stored, 0, stored.length, new ByteWriter(1)))
+        long hash = RowDigests.hashRow(row);
+        assertThat(RowDigests.hashStoredRow(stored, 0, stored.length))
                 .isEqualTo(hash);
         return hash;
     }

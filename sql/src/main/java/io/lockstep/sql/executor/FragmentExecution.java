@@ -1,5 +1,9 @@
 package io.lockstep.sql.executor;
 
+import org.jspecify.annotations.Nullable;
+import io.lockstep.sql.packed.PackedContext;
+import io.lockstep.sql.packed.PackedExpression;
+import io.lockstep.storage.PackedRow;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.expression.Evaluator;
@@ -36,6 +40,7 @@ public final class FragmentExecution {
         reducer = switch (fragment.reduction()) {
             case ScanFragment.FirstRows first -> new ColumnSelector(first);
             case ScanFragment.TopRows top -> new TopRowSelector(top);
+case ScanFragment.Projection projection -> new OutputWriter(projection, fragment.missingValues());
             case ScanFragment.Groups groups -> new PartialAggregator(groups);
         };
     }
@@ -109,6 +114,36 @@ public final class FragmentExecution {
         @Override
         public boolean isFull() {
             return outputRowCount >= rowLimit || output.size() >= MAX_RESULT_BYTES;
+        }
+    }
+
+    private final class OutputWriter implements Reducer {
+        private final PackedExpression[] outputs;
+        private final PackedRow missingValues;
+        private final PackedRow storedRow = new PackedRow();
+        private final PackedContext packedContext = new PackedContext();
+
+        OutputWriter(ScanFragment.Projection projection, @Nullable Object[] missingValues) {
+            ValueCosts.chargeRow(missingValues);
+            this.outputs = PackedExpression.compileAll(projection.outputs());
+            this.missingValues = PackedRow.of(missingValues);
+        }
+
+        @Override
+        public void addRow(Object[] row, byte[] bytes, int start, int length) {
+            storedRow.wrap(bytes, start, length, missingValues);
+            ValueCosts.chargeEncodedRow(storedRow.length() - length);
+            int lengthOffset = PackedRows.startRow(output);
+            for (PackedExpression expression : outputs) {
+                expression.writeField(storedRow, packedContext, output);
+            }
+            PackedRows.finishRow(output, lengthOffset);
+            outputRowCount++;
+        }
+
+        @Override
+        public boolean isFull() {
+            return output.size() >= MAX_RESULT_BYTES;
         }
     }
 

@@ -132,6 +132,21 @@ public sealed interface Expression extends EncodedAs<StoredExpression> {
     record ArrayConstructor(List<Expression> elements, SqlType type) implements Expression {}
 
     /**
+     * The wrapping sum of the {@link io.lockstep.storage.FieldHashes} of {@code values} at {@code positions}, and of
+     * {@code partialSums}, where null counts as 0. It has no SQL syntax: the audit adds it to a query.
+     */
+    record HashSum(List<Expression> values, List<Integer> positions, List<Expression> partialSums) implements Expression {
+        @Override
+        public SqlType type() {
+            return SqlType.BIGINT;
+        }
+
+        public boolean hashesOnlyColumns() {
+            return partialSums.isEmpty() && values.stream().allMatch(Column.class::isInstance);
+        }
+    }
+
+    /**
      * A subquery as a closure: {@code arguments} are evaluated on the input row, and {@code plan} reads them as
      * {@link OuterReference}s. So rewriting the columns of an expression never has to enter a plan.
      *

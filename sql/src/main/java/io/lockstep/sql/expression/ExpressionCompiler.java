@@ -1,5 +1,8 @@
 package io.lockstep.sql.expression;
 
+import com.google.common.primitives.Ints;
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.FieldHashes;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.EvaluationContext;
@@ -15,6 +18,7 @@ public final class ExpressionCompiler {
     private static final int MAX_UNMETERED_NODE_COUNT = 32;
     private static final int UNITS_PER_NODE = 20;
     private static final int BYTES_PER_NODE = 32;
+    private static final int HASHED_VALUE_COPY_COUNT = 2;
 
     private final Function<Expression, Evaluator> subqueryCompiler;
     private final Function<Expression, @Nullable Evaluator> overrides;
@@ -163,6 +167,7 @@ public final class ExpressionCompiler {
                         compileNode(node.otherwise()));
             case Expression.Coalesce node -> compileCoalesce(node);
             case Expression.ArrayConstructor node -> compileArray(node);
+case Expression.HashSum node -> compileHashSum(node);
             case Expression.Subquery _, Expression.OuterReference _ -> subqueryCompiler.apply(expression);
         };
     }
@@ -208,6 +213,24 @@ public final class ExpressionCompiler {
                 }
             }
             return null;
+        };
+    }
+
+    private Evaluator compileHashSum(Expression.HashSum node) {
+        Evaluator[] values = compileNodes(node.values());
+        int[] positions = Ints.toArray(node.positions());
+        Evaluator[] partialSums = compileNodes(node.partialSums());
+        return (row, context) -> {
+            long sum = 0;
+            for (int i = 0; i < values.length; i++) {
+                Object value = values[i].evaluate(row, context);
+                ValueCosts.chargeValue(value, HASHED_VALUE_COPY_COUNT);
+                sum += FieldHashes.hashValue(positions[i], value);
+            }
+            for (Evaluator partialSum : partialSums) {
+                sum += partialSum.evaluate(row, context) instanceof Long part ? part : 0;
+            }
+            return sum;
         };
     }
 

@@ -1,5 +1,9 @@
 package io.lockstep.sql.packed;
 
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.PackedRow;
+import com.google.common.primitives.Ints;
+import io.lockstep.storage.FieldHashes;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.function.ScalarFunction;
@@ -22,6 +26,7 @@ interface IntegerOperand {
         }
         return switch (FieldOperand.removeIdentityCasts(expression)) {
             case Expression.Call call -> tryCompileCall(call);
+case Expression.HashSum sum when sum.hashesOnlyColumns() -> compileHashSum(sum);
             case Expression.Cast cast
             when type.isInteger() && cast.operand().type().isInteger() -> {
                 IntegerOperand operand = tryCompile(cast.operand());
@@ -29,6 +34,21 @@ interface IntegerOperand {
                 yield operand == null ? null : context -> Numerics.checkRange(operand.evaluateLong(context), kind);
             }
             default -> FieldOperand.tryCompile(expression);
+        };
+    }
+
+    private static IntegerOperand compileHashSum(Expression.HashSum node) {
+        int[] columns = node.values().stream().mapToInt(value -> ((Expression.Column) value).index()).toArray();
+        int[] positions = Ints.toArray(node.positions());
+        return context -> {
+            PackedRow row = context.row;
+            ValueCosts.chargeEncodedRow(row.length());
+            long sum = 0;
+            for (int i = 0; i < columns.length; i++) {
+                sum += FieldHashes.hashField(positions[i], row.array(), row.getFieldOffset(columns[i]));
+            }
+            context.isNull = false;
+            return sum;
         };
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.sql.plan;
 
+import io.lockstep.sql.expression.Expressions;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.type.TextFormat;
@@ -50,6 +51,7 @@ public final class ExpressionPrinter {
             case Expression.SimpleCase node ->
                 "CASE " + print(node.operand()) + printBranches(node.candidates(), node.results(), node.otherwise());
             case Expression.Coalesce node -> "COALESCE(" + printAll(node.operands()) + ")";
+case Expression.HashSum node -> "hash_sum(" + printAll(Expressions.getChildren(node)) + ")";
             case Expression.ArrayConstructor node -> "ARRAY[" + printAll(node.elements()) + "]";
             case Expression.Subquery node -> node.kind() + " subquery(" + printAll(node.arguments()) + ")";
         };

@@ -1,5 +1,6 @@
 package io.lockstep.sql.plan;
 
+import java.util.Set;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
@@ -39,6 +40,16 @@ public record ScanFragment(
     /** One row for each group: its keys, then the aggregates, none of which has DISTINCT or ORDER BY. */
     public record Groups(List<Expression> keys, List<AggregateCall> aggregates) implements Reduction {}
 
+    /** The {@code outputs} of every row, which are distinct columns and hashes of columns, and so need no decoding. */
+    public record Projection(List<Expression> outputs) implements Reduction {
+        public static boolean acceptsOutputs(List<Expression> outputs) {
+            return Set.copyOf(outputs).size() == outputs.size()
+                    && outputs.stream()
+                            .allMatch(output -> output instanceof Expression.Column
+                                    || (output instanceof Expression.HashSum sum && sum.hashesOnlyColumns()));
+        }
+    }
+
     public static ScanFragment create(Table table, Expression filter, Reduction reduction, PortableContext context) {
         BitSet columns = Expressions.getReferencedColumns(filter);
         if (reduction instanceof TopRows top) {
@@ -47,8 +58,9 @@ public record ScanFragment(
             Plans.getExpressions(new Plan.Aggregate(Plans.SINGLE_ROW, groups.keys(), groups.aggregates()))
                     .forEach(expression -> columns.or(Expressions.getReferencedColumns(expression)));
         }
+        List<Expression> outputs = reduction instanceof Projection projection ? projection.outputs() : List.of();
         Object[] missingValues = table.columns().stream()
-                .limit(columns.length())
+                .limit(Expressions.addReferencedColumns((BitSet) columns.clone(), outputs).length())
                 .map(TableColumn::missingValue)
                 .toArray();
         return new ScanFragment(missingValues, columns.stream().boxed().toList(), filter, reduction, context);

@@ -141,7 +141,7 @@ final class RowEncoder {
     }
 
     private long hashStoredRow() {
-        return RowDigests.hashStoredRow(storedRow.array(), 0, storedRow.size(), scratch);
+        return RowDigests.hashStoredRow(storedRow.array(), 0, storedRow.size());
     }
 
     private int locateSegment(ReadProgram program, ReadProgram.Segment segment, int row) {

@@ -96,7 +96,7 @@ public final class ViewAuditClient {
         List<SampledRow> rows = new ArrayList<>();
         SampledRow.Sampler sampler = new SampledRow.Sampler();
         PackedRows.RowDecoder<SampledRow> sampleRow = (bytes, offset, length) -> sampler.sampleRow(
-                RowDigests.hashStoredRow(bytes, offset, length, new ByteWriter()),
+                RowDigests.hashStoredRow(bytes, offset, length),
                 () -> RowCodec.decode(bytes, offset, length));
         Predicate<Page> addPage = page -> {
             PackedRows.decodeLazily(page.rows(), sampleRow).stream()
