@@ -32,6 +32,13 @@ class RowDigestsTest {
                 .doesNotHaveDuplicates();
     }
 
+    @Test
+    void distinguishesValuesThatHaveMoved() {
+        assertThat(List.of(hashRow(1L, 2L), hashRow(2L, 1L), hashRow(0L, null), hashRow(null, 0L), hashRow(null, null)))
+                .doesNotHaveDuplicates();
+        assertThat(hashRow(1L, "a") + hashRow(2L, "b")).isNotEqualTo(hashRow(1L, "b") + hashRow(2L, "a"));
+    }
+
     private static long hashRow(@Nullable Object... row) {
         byte[] stored = RowCodec.encode(row);
         long hash = RowDigests.hashRow(row);

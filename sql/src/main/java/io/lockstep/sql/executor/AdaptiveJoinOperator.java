@@ -26,7 +26,7 @@ final class AdaptiveJoinOperator implements Operator {
     private @Nullable PrefetchOperator right;
     private @Nullable Operator output;
 
-    /** Creates an operator whose rows have the columns of {@code input}, followed by {@code keys}. */
+    /** Creates an operator whose rows have the layout of {@link JoinInput#of}. */
     @FunctionalInterface
     interface InputFactory {
         Operator createInput(Plan input, List<Expression> keys);
@@ -56,14 +56,14 @@ final class AdaptiveJoinOperator implements Operator {
 
     private Operator createJoin() {
         if (left.prefetchAll()) {
-            return joiner.apply(left, createFilteredInput(plan.right(), plan.rightKeys(), left, plan.left()));
+            return joiner.apply(left, createFilteredInput(plan.right(), plan.rightKeys(), left, JoinInput.of(plan.left(), plan.leftKeys())));
         }
         if (right == null) {
             right = new PrefetchOperator(inputs.createInput(plan.right(), plan.rightKeys()), tuning.keyListLength());
         }
         if (plan.kind() == Plan.JoinKind.INNER && right.prefetchAll() && isRepeatable(plan.left())) {
             left.close();
-            return joiner.apply(createFilteredInput(plan.left(), plan.leftKeys(), right, plan.right()), right);
+            return joiner.apply(createFilteredInput(plan.left(), plan.leftKeys(), right, JoinInput.of(plan.right(), plan.rightKeys())), right);
         }
         return joiner.apply(left, right);
     }
@@ -75,13 +75,12 @@ final class AdaptiveJoinOperator implements Operator {
     }
 
     private Operator createFilteredInput(
-            Plan input, List<Expression> keys, PrefetchOperator otherRows, Plan otherInput) {
-        int firstKeyColumn = otherInput.types().size();
+            Plan input, List<Expression> keys, PrefetchOperator otherRows, JoinInput otherInput) {
         List<Expression> conjuncts = new ArrayList<>();
 
         for (int i = 0; i < keys.size(); i++) {
 
-            List<?> values = otherRows.collectValues(firstKeyColumn + i);
+            List<?> values = otherRows.collectValues(otherInput.keyColumns()[i]);
             if (keys.get(i) instanceof Expression.Column
                     && KeyLists.isListable(keys.get(i).type())
                     && values.size() <= KeyLists.computeMaxLength(input, conjuncts, tuning)) {

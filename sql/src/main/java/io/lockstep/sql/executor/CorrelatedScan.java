@@ -219,7 +219,7 @@ final class CorrelatedScan {
 
     private Operator readMatches(byte[] key) {
         return new Operator() {
-            private int entry = table.findFirstMatch(key);
+            private int entry = table.findFirstMatch(key, key.length);
 
             @Override
             public Object @Nullable [] nextRow() {
@@ -228,7 +228,7 @@ final class CorrelatedScan {
                 }
                 task.chargeWork();
                 Object[] row = table.decodeRow(entry, new Object[columnCount], 0);
-                entry = table.findNextMatch(key, entry);
+                entry = table.findNextMatch(entry);
                 return row;
             }
         };

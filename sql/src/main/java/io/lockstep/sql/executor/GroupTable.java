@@ -1,5 +1,6 @@
 package io.lockstep.sql.executor;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ final class GroupTable {
     private final int keyCount;
     private final AggregateDefinition.Slot[] slots;
     private final ByteWriter keyBuffer = new ByteWriter();
+    private Long2ObjectOpenHashMap<Group> groupsByInteger = new Long2ObjectOpenHashMap<>();
     private Map<Object, Group> groupsByKey = new HashMap<>();
     private List<Group> groups = new ArrayList<>();
 
@@ -40,6 +42,7 @@ final class GroupTable {
     }
 
     void clear() {
+        groupsByInteger = new Long2ObjectOpenHashMap<>();
         groupsByKey = new HashMap<>();
         groups = new ArrayList<>();
     }
@@ -51,6 +54,9 @@ final class GroupTable {
     /** Returns the group of a row of {@link AggregateDefinition#inputs}, or null if it has not been added. */
     @Nullable
     Group findGroup(Object[] row) {
+        if (keyCount == 1 && row[0] instanceof Long integer) {
+            return groupsByInteger.get(integer.longValue());
+        }
         return keyCount == 0 ? groups.getFirst() : groupsByKey.get(createKey(row));
     }
 
@@ -62,7 +68,11 @@ final class GroupTable {
         }
         Group group = new Group(groups.size(), Arrays.copyOf(row, keyCount), accumulators);
         groups.add(group);
-        groupsByKey.put(createKey(row), group);
+        if (keyCount == 1 && row[0] instanceof Long integer) {
+ groupsByInteger.put(integer.longValue(), group);
+ } else {
+ groupsByKey.put(createKey(row), group);
+ }
         return group;
     }
 
@@ -77,9 +87,9 @@ final class GroupTable {
         return addedBytes;
     }
 
-    /** Java's equality is SQL's for integers and text, so the most common keys need no encoding. */
+    /** Java's equality is SQL's for text, which therefore needs no encoding. */
     private Object createKey(Object[] row) {
-        return keyCount == 1 && (row[0] instanceof Long || row[0] instanceof String)
+        return keyCount == 1 && row[0] instanceof String
                 ? row[0]
                 : new ByteKey(Rows.encodeKey(row, 0, keyCount, keyBuffer));
     }

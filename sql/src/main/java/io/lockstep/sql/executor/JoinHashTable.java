@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * The build side of a hash join, packed into one array so that a row costs tens of bytes and no objects. An entry is
- * named by its offset and holds: next entry of the bucket (int), matched flag (byte), key length (int), row length (int),
+ * named by its offset and holds: next entry with the same key (int), matched flag (byte), key length (int), row length (int),
  * key, row.
  */
 final class JoinHashTable {
@@ -20,18 +20,23 @@ final class JoinHashTable {
     private static final int ROW_LENGTH_OFFSET = 9;
     private static final int KEY_OFFSET = 13;
     private static final int MAX_BYTES = 1 << 30;
+    private static final int MAX_SLOTS_PER_ENTRY = 3;
+    private static final long HASH_MASK = -1L << Integer.SIZE;
 
     private final ByteWriter entries = new ByteWriter();
     private ByteBuffer fields = ByteBuffer.allocate(0);
-    private int[] buckets = {};
+
+    /** An open-addressing table with a slot per distinct key: half of its hash, then its first entry. */
+    private long[] slots = {};
+
     private int entryCount;
     private int indexedBytes;
 
     /** Appends an entry if {@code memory} allows it. */
     boolean tryAdd(byte[] key, byte[] row, OperatorMemory memory) {
         long entryBytes = (long) KEY_OFFSET + key.length + row.length;
-        // The array has unused capacity, and each entry has up to two buckets.
-        if (entries.size() + entryBytes > MAX_BYTES || !memory.tryGrow(entryBytes * 3 / 2 + 2 * Integer.BYTES)) {
+        // The array has unused capacity.
+        if (entries.size() + entryBytes > MAX_BYTES || !memory.tryGrow(entryBytes * 3 / 2 + MAX_SLOTS_PER_ENTRY * Long.BYTES)) {
             return false;
         }
         entries.writeInt(NO_ENTRY);
@@ -44,37 +49,42 @@ final class JoinHashTable {
         return true;
     }
 
-    /** Links the entries into buckets, after the last {@link #tryAdd} and before any other method. May suspend. */
+    /** Indexes the entries, after the last {@link #tryAdd} and before any other method. May suspend. */
     void buildIndex(ExecutionTask task) {
-        if (buckets.length == 0) {
+        if (slots.length == 0) {
             fields = ByteBuffer.wrap(entries.array());
-            buckets = new int[Integer.highestOneBit(2 * entryCount + 1)];
-            Arrays.fill(buckets, NO_ENTRY);
+            slots = new long[Integer.highestOneBit(MAX_SLOTS_PER_ENTRY * entryCount + 1)];
+            Arrays.fill(slots, NO_ENTRY);
         }
         for (; indexedBytes < entries.size(); indexedBytes = getEntryEnd(indexedBytes)) {
             task.chargeWork();
-            int bucket = getBucket(
-                    entries.array(), indexedBytes + KEY_OFFSET, fields.getInt(indexedBytes + KEY_LENGTH_OFFSET));
-            fields.putInt(indexedBytes, buckets[bucket]);
-            buckets[bucket] = indexedBytes;
+            int keyStart = indexedBytes + KEY_OFFSET;
+            int keyEnd = getRowOffset(indexedBytes);
+            long hash = KeyCodec.hash(entries.array(), keyStart, keyEnd - keyStart);
+            int slot = findSlot(hash, entries.array(), keyStart, keyEnd);
+            fields.putInt(indexedBytes, (int) slots[slot]);
+            slots[slot] = (hash & HASH_MASK) | indexedBytes;
         }
     }
 
-    int findFirstMatch(byte[] key) {
-        return findMatch(key, buckets[getBucket(key, 0, key.length)]);
+    int findFirstMatch(byte[] key, int keyLength) {
+        return (int) slots[findSlot(KeyCodec.hash(key, 0, keyLength), key, 0, keyLength)];
     }
 
-    int findNextMatch(byte[] key, int entry) {
-        return findMatch(key, fields.getInt(entry));
+    int findNextMatch(int entry) {
+        return fields.getInt(entry);
     }
 
-    private int findMatch(byte[] key, int firstEntry) {
-        int entry = firstEntry;
-        while (entry != NO_ENTRY
-                && !Arrays.equals(key, 0, key.length, entries.array(), entry + KEY_OFFSET, getRowOffset(entry))) {
-            entry = fields.getInt(entry);
+    /** Returns the slot of a key, or the empty one that it would take. */
+    private int findSlot(long hash, byte[] key, int start, int end) {
+        for (int slot = (int) hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
+            int entry = (int) slots[slot];
+            if (entry == NO_ENTRY
+                    || (((slots[slot] ^ hash) & HASH_MASK) == 0
+                            && Arrays.equals(key, start, end, entries.array(), entry + KEY_OFFSET, getRowOffset(entry)))) {
+                return slot;
+            }
         }
-        return entry;
     }
 
     /** Decodes the leading columns of the entry's row into {@code output}, from {@code firstColumn} to its end. */
@@ -107,9 +117,5 @@ final class JoinHashTable {
 
     private int getRowOffset(int entry) {
         return entry + KEY_OFFSET + fields.getInt(entry + KEY_LENGTH_OFFSET);
-    }
-
-    private int getBucket(byte[] bytes, int offset, int length) {
-        return (int) KeyCodec.hash(bytes, offset, length) & (buckets.length - 1);
     }
 }

@@ -57,9 +57,9 @@ final class JoinOperator implements Operator {
             if (row == null) {
                 return;
             }
-            if (!table.tryAdd(encodeKey(row), RowCodec.encode(row), memory)) {
+            if (!table.tryAdd(join.right().encodeKey(row, keyBuffer), RowCodec.encode(row), memory)) {
                 partitions = new Partitions(new SpillPartitions(task, depth), new SpillPartitions(task, depth));
-                partitions.right().appendRow(encodeKey(row), row);
+                partitions.right().appendRow(join.right().encodeKey(row, keyBuffer), row);
             }
         }
     }
@@ -67,12 +67,12 @@ final class JoinOperator implements Operator {
     private Operator partitionInputs(Partitions target) {
         for (; spilledTableBytes < table.sizeBytes(); spilledTableBytes = table.getEntryEnd(spilledTableBytes)) {
             task.chargeWork();
-            Object[] row = table.decodeRow(spilledTableBytes, new Object[join.rightColumnCount() + join.keyCount()], 0);
-            target.right().appendRow(encodeKey(row), row);
+            Object[] row = table.decodeRow(spilledTableBytes, new Object[join.right().getRowWidth()], 0);
+            target.right().appendRow(join.right().encodeKey(row, keyBuffer), row);
         }
         releaseTable();
-        partitionInput(right, target.right());
-        partitionInput(left, target.left());
+        partitionInput(right, join.right(), target.right());
+        partitionInput(left, join.left(), target.left());
         return new ConcatOperator(() -> {
             SpillRun leftPartition = target.left().pollPartition();
             if (leftPartition == null) {
@@ -85,15 +85,11 @@ final class JoinOperator implements Operator {
         });
     }
 
-    private void partitionInput(Operator input, SpillPartitions target) {
+    private void partitionInput(Operator input, JoinInput layout, SpillPartitions target) {
         for (Object[] row = input.nextRow(); row != null; row = input.nextRow()) {
-            target.appendRow(encodeKey(row), row);
+            target.appendRow(layout.encodeKey(row, keyBuffer), row);
         }
         target.finishWriting();
-    }
-
-    private byte[] encodeKey(Object[] row) {
-        return join.encodeKey(row, keyBuffer);
     }
 
     private void releaseTable() {

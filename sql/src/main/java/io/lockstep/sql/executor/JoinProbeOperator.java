@@ -16,7 +16,6 @@ final class JoinProbeOperator implements Operator {
     private final UnmatchedRowFilter unmatchedRows;
     private final ByteWriter keyBuffer = new ByteWriter();
     private Object @Nullable [] leftRow;
-    private byte[] key = {};
     private int candidateEntry;
     private boolean isLeftRowMatched;
     private int unmatchedScanEntry;
@@ -67,28 +66,20 @@ final class JoinProbeOperator implements Operator {
         }
         leftRow = row;
         isLeftRowMatched = false;
-        key = Rows.encodeKey(row, join.leftColumnCount(), row.length, keyBuffer);
-        candidateEntry = hasNullKey(row) ? JoinHashTable.NO_ENTRY : table.findFirstMatch(key);
+        join.left().writeKey(row, keyBuffer);
+        candidateEntry = join.left().hasNullKey(row) ? JoinHashTable.NO_ENTRY : table.findFirstMatch(keyBuffer.array(), keyBuffer.size());
+        keyBuffer.resetAndTrim();
         return true;
-    }
-
-    private boolean hasNullKey(Object[] row) {
-        for (int i = join.leftColumnCount(); i < row.length; i++) {
-            if (row[i] == null) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private Object @Nullable [] findNextMatch(Object[] row) {
         while (candidateEntry != JoinHashTable.NO_ENTRY) {
             task.chargeWork();
             int entry = candidateEntry;
-            Object[] output = table.decodeRow(entry, padLeftRow(row), join.leftColumnCount());
-            ValueCosts.chargeRow(output);
+            Object[] output = table.decodeRow(entry, padLeftRow(row), join.left().columnCount());
+            task.admitComputedRow(output);
             boolean isMatch = join.residual().test(output, task.context());
-            candidateEntry = table.findNextMatch(key, entry);
+            candidateEntry = table.findNextMatch(entry);
             if (isMatch) {
                 isLeftRowMatched = true;
                 table.markMatched(entry);
@@ -104,7 +95,7 @@ final class JoinProbeOperator implements Operator {
             int entry = unmatchedScanEntry;
             unmatchedScanEntry = table.getEntryEnd(entry);
             if (!table.isMatched(entry)) {
-                return table.decodeRow(entry, createOutputRow(), join.leftColumnCount());
+                return table.decodeRow(entry, createOutputRow(), join.left().columnCount());
             }
         }
         return null;
@@ -112,11 +103,11 @@ final class JoinProbeOperator implements Operator {
 
     private Object[] padLeftRow(Object[] row) {
         Object[] output = createOutputRow();
-        System.arraycopy(row, 0, output, 0, join.leftColumnCount());
+        System.arraycopy(row, 0, output, 0, join.left().columnCount());
         return output;
     }
 
     private Object[] createOutputRow() {
-        return new Object[join.leftColumnCount() + join.rightColumnCount()];
+        return new Object[join.left().columnCount() + join.right().columnCount()];
     }
 }

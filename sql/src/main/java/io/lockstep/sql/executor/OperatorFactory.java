@@ -181,15 +181,18 @@ final class OperatorFactory {
     private Operator createJoin(Plan.Join node) {
         JoinDefinition join = new JoinDefinition(
                 node.kind(),
-                node.left().types().size(),
-                node.right().types().size(),
-                node.leftKeys().size(),
+JoinInput.of(node.left(), node.leftKeys()), JoinInput.of(node.right(), node.rightKeys()),
                 compiler.createEvaluator(node.residual()));
         BinaryOperator<Operator> joiner = (left, right) -> new JoinOperator(task, join, left, right, 0);
         return scans.acceptsKeyFilters() && AdaptiveJoinOperator.isApplicable(node)
-                ? new AdaptiveJoinOperator(node, this::appendColumns, joiner, task.tuning())
+                ? new AdaptiveJoinOperator(node, this::createJoinInput, joiner, task.tuning())
                 : joiner.apply(
-                        appendColumns(node.left(), node.leftKeys()), appendColumns(node.right(), node.rightKeys()));
+                        createJoinInput(node.left(), node.leftKeys()), createJoinInput(node.right(), node.rightKeys()));
+    }
+
+    private Operator createJoinInput(Plan input, List<Expression> keys) {
+        List<Expression> computedKeys = JoinInput.of(input, keys).computedKeys();
+        return computedKeys.isEmpty() ? createOperator(input) : appendColumns(input, computedKeys);
     }
 
     /** Returns an operator that merges partial aggregates from the storage, or null if the storage computes none. */
