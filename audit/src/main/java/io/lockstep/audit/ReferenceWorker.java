@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one worker's {@link DistributedPlan} with the batch executor, and digests its rows. */
 final class ReferenceWorker {
-    /** Between two pauses the CPU caches are lost, and a row operation takes 2 to 4 microseconds on a busy node. */
-    private static final int BACKGROUND_SLICE_WORK_UNITS = 96;
+    /** Between two pauses the CPU caches are lost, and a row operation takes about a microsecond on a busy node. */
+    private static final int BACKGROUND_SLICE_WORK_UNITS = 256;
 
-    private static final int DETAILED_SLICE_WORK_UNITS = 384;
+    private static final int DETAILED_SLICE_WORK_UNITS = 1024;
 
     private final AuditContext context;
     private final long jobId;

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /** Digests the rows of one replica on this node, once there is memory for the digests. */
 final class ReplicaDigestJob implements Cancellable {
     /** About what a replica spends on one page of row hashes. */
-    private static final long REPLICA_PAGE_NANOS = MICROSECONDS.toNanos(200);
+    private static final long REPLICA_PAGE_NANOS = MICROSECONDS.toNanos(100);
 
     private final AuditContext context;
     private final AuditJob.DigestReplica job;
