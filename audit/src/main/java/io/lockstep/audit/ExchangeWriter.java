@@ -1,13 +1,12 @@
 package io.lockstep.audit;
 
-import io.lockstep.runtime.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.protocol.audit.AuditMessage;
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
-import io.lockstep.sql.SqlException;
 import io.lockstep.sql.executor.RowPage;
 import io.lockstep.sql.executor.RowSource;
 import io.lockstep.storage.PackedRows;
@@ -46,7 +45,7 @@ final class ExchangeWriter {
     ExchangeWriter(
             EventLoop loop, RowSource input, int columnCount, int consumerCount, ToIntFunction<Object[]> partitioner) {
         this.loop = loop;
-this.producerId = loop.random().nextLong();
+        this.producerId = loop.random().nextLong();
         this.input = input;
         this.columnCount = columnCount;
         this.maxChannelBytes = getMaxChannelBytes(consumerCount);

@@ -73,7 +73,8 @@ final class HashPushdown {
 
     private static Rewritten rewriteProjection(Plan.Project project, BitSet kept, List<Output> outputs) {
         List<Expression> expressions = project.expressions();
-        List<Expression> evaluated = new ArrayList<>(kept.stream().mapToObj(expressions::get).toList());
+        List<Expression> evaluated =
+                new ArrayList<>(kept.stream().mapToObj(expressions::get).toList());
         List<Output> inputOutputs = new ArrayList<>();
         List<Output> computedOutputs = new ArrayList<>();
         for (Output output : outputs) {

@@ -11,10 +11,7 @@ import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.TuningConfig;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.SqlError;
-import io.lockstep.sql.SqlException;
-import io.lockstep.sql.SqlState;
 import io.lockstep.sql.executor.ExecutionResources;
 import io.lockstep.sql.executor.QueryExecution;
 import io.lockstep.sql.executor.RowPage;
@@ -24,13 +21,10 @@ import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.PortableContext;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
-import io.lockstep.sql.plan.ScanQuery;
-import io.lockstep.sql.type.Values;
 import io.lockstep.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +112,9 @@ final class ReferenceWorker {
                 digestPages(rows, digests, onEnd, onError);
             }
         };
-        rows.fetch(page -> WideRows.consumePage(context.loop(), page, digestRow, () -> onDigested.accept(page), onError), onError);
+        rows.fetch(
+                page -> WideRows.consumePage(context.loop(), page, digestRow, () -> onDigested.accept(page), onError),
+                onError);
     }
 
     private void addHashedRow(Object[] row, RowDigests digests) {
@@ -155,11 +151,13 @@ final class ReferenceWorker {
         }
         int[] workerIndexByShard = Ints.toArray(job.workerIndexByShard());
         return new ExchangeWriter(
-context.loop(),
+                context.loop(),
                 execute(input),
                 columnCount,
                 job.workers().size(),
-                row -> key == null ? 0 : workerIndexByShard[KeyCodec.partitionOfValue(row[keyColumn], workerIndexByShard.length)]);
+                row -> key == null
+                        ? 0
+                        : workerIndexByShard[KeyCodec.partitionOfValue(row[keyColumn], workerIndexByShard.length)]);
     }
 
     private RowSource execute(Plan fragment) {

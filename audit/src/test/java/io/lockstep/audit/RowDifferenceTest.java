@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.protocol.view.RowDigests;
 import io.lockstep.protocol.view.SampledRow;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.SortKey;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.RowCodec;

@@ -1,13 +1,12 @@
 package io.lockstep.storage;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Many rows in one byte array: each is a varint length followed by its {@link RowCodec} bytes. */
@@ -80,7 +79,7 @@ public final class PackedRows {
         for (ByteReader input = new ByteReader(packed); input.hasRemaining(); ) {
             int length = input.readVarInt();
             offsetsAndLengths.add(input.skip(length));
-offsetsAndLengths.add(length);
+            offsetsAndLengths.add(length);
         }
         return new LazyList<>(packed, offsetsAndLengths.toIntArray(), decoder);
     }

@@ -12,7 +12,6 @@ import io.lockstep.protocol.view.SampledRow;
 import io.lockstep.protocol.view.client.ViewAuditClient;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.DiskFile;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.simulation.BlockFileEditor;
 import io.lockstep.simulation.NetworkConditions;
 import io.lockstep.simulation.SimulatedDisk;

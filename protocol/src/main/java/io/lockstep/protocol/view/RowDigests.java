@@ -1,12 +1,10 @@
 package io.lockstep.protocol.view;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import io.lockstep.storage.FieldHashes;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.FieldType;
-import io.lockstep.storage.KeyCodec;
+import io.lockstep.storage.FieldHashes;
 import io.lockstep.storage.RowCodec;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,6 @@ package io.lockstep.protocol.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 import java.math.BigDecimal;
 import java.util.List;
@@ -42,8 +41,7 @@ class RowDigestsTest {
     private static long hashRow(@Nullable Object... row) {
         byte[] stored = RowCodec.encode(row);
         long hash = RowDigests.hashRow(row);
-        assertThat(RowDigests.hashStoredRow(stored, 0, stored.length))
-                .isEqualTo(hash);
+        assertThat(RowDigests.hashStoredRow(stored, 0, stored.length)).isEqualTo(hash);
         return hash;
     }
 }

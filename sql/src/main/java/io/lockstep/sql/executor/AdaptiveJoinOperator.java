@@ -56,14 +56,20 @@ final class AdaptiveJoinOperator implements Operator {
 
     private Operator createJoin() {
         if (left.prefetchAll()) {
-            return joiner.apply(left, createFilteredInput(plan.right(), plan.rightKeys(), left, JoinInput.of(plan.left(), plan.leftKeys())));
+            return joiner.apply(
+                    left,
+                    createFilteredInput(
+                            plan.right(), plan.rightKeys(), left, JoinInput.of(plan.left(), plan.leftKeys())));
         }
         if (right == null) {
             right = new PrefetchOperator(inputs.createInput(plan.right(), plan.rightKeys()), tuning.keyListLength());
         }
         if (plan.kind() == Plan.JoinKind.INNER && right.prefetchAll() && isRepeatable(plan.left())) {
             left.close();
-            return joiner.apply(createFilteredInput(plan.left(), plan.leftKeys(), right, JoinInput.of(plan.right(), plan.rightKeys())), right);
+            return joiner.apply(
+                    createFilteredInput(
+                            plan.left(), plan.leftKeys(), right, JoinInput.of(plan.right(), plan.rightKeys())),
+                    right);
         }
         return joiner.apply(left, right);
     }

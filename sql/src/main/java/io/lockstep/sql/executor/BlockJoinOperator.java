@@ -71,7 +71,8 @@ final class BlockJoinOperator implements Operator {
     private void loadRow() {
         Object[] row = pendingRow == null ? right.nextRow() : pendingRow;
         isLastBlock = row == null;
-        isBlockLoaded = row == null || !table.tryAdd(join.right().encodeKey(row, keyBuffer), RowCodec.encode(row), memory);
+        isBlockLoaded =
+                row == null || !table.tryAdd(join.right().encodeKey(row, keyBuffer), RowCodec.encode(row), memory);
         pendingRow = isBlockLoaded ? row : null;
     }
 

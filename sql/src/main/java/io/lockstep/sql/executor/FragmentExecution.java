@@ -1,24 +1,24 @@
 package io.lockstep.sql.executor;
 
-import org.jspecify.annotations.Nullable;
-import io.lockstep.sql.packed.PackedContext;
-import io.lockstep.sql.packed.PackedExpression;
-import io.lockstep.storage.PackedRow;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.function.EvaluationContext;
+import io.lockstep.sql.packed.PackedContext;
+import io.lockstep.sql.packed.PackedExpression;
 import io.lockstep.sql.plan.Plan;
 import io.lockstep.sql.plan.Plans;
 import io.lockstep.sql.plan.ScanFragment;
 import io.lockstep.sql.type.ValueCosts;
 import io.lockstep.sql.type.Values;
+import io.lockstep.storage.PackedRow;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ScanFragment} on the stored rows of one page. It never waits, so any thread may run it. */
 public final class FragmentExecution {
@@ -40,7 +40,7 @@ public final class FragmentExecution {
         reducer = switch (fragment.reduction()) {
             case ScanFragment.FirstRows first -> new ColumnSelector(first);
             case ScanFragment.TopRows top -> new TopRowSelector(top);
-case ScanFragment.Projection projection -> new OutputWriter(projection, fragment.missingValues());
+            case ScanFragment.Projection projection -> new OutputWriter(projection, fragment.missingValues());
             case ScanFragment.Groups groups -> new PartialAggregator(groups);
         };
     }

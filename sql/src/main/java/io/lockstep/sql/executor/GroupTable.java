@@ -1,8 +1,8 @@
 package io.lockstep.sql.executor;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.ByteKey;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -69,10 +69,10 @@ final class GroupTable {
         Group group = new Group(groups.size(), Arrays.copyOf(row, keyCount), accumulators);
         groups.add(group);
         if (keyCount == 1 && row[0] instanceof Long integer) {
- groupsByInteger.put(integer.longValue(), group);
- } else {
- groupsByKey.put(createKey(row), group);
- }
+            groupsByInteger.put(integer.longValue(), group);
+        } else {
+            groupsByKey.put(createKey(row), group);
+        }
         return group;
     }
 

@@ -36,7 +36,8 @@ final class JoinHashTable {
     boolean tryAdd(byte[] key, byte[] row, OperatorMemory memory) {
         long entryBytes = (long) KEY_OFFSET + key.length + row.length;
         // The array has unused capacity.
-        if (entries.size() + entryBytes > MAX_BYTES || !memory.tryGrow(entryBytes * 3 / 2 + MAX_SLOTS_PER_ENTRY * Long.BYTES)) {
+        if (entries.size() + entryBytes > MAX_BYTES
+                || !memory.tryGrow(entryBytes * 3 / 2 + MAX_SLOTS_PER_ENTRY * Long.BYTES)) {
             return false;
         }
         entries.writeInt(NO_ENTRY);
@@ -81,7 +82,8 @@ final class JoinHashTable {
             int entry = (int) slots[slot];
             if (entry == NO_ENTRY
                     || (((slots[slot] ^ hash) & HASH_MASK) == 0
-                            && Arrays.equals(key, start, end, entries.array(), entry + KEY_OFFSET, getRowOffset(entry)))) {
+                            && Arrays.equals(
+                                    key, start, end, entries.array(), entry + KEY_OFFSET, getRowOffset(entry)))) {
                 return slot;
             }
         }

@@ -67,7 +67,8 @@ final class JoinOperator implements Operator {
     private Operator partitionInputs(Partitions target) {
         for (; spilledTableBytes < table.sizeBytes(); spilledTableBytes = table.getEntryEnd(spilledTableBytes)) {
             task.chargeWork();
-            Object[] row = table.decodeRow(spilledTableBytes, new Object[join.right().getRowWidth()], 0);
+            Object[] row =
+                    table.decodeRow(spilledTableBytes, new Object[join.right().getRowWidth()], 0);
             target.right().appendRow(join.right().encodeKey(row, keyBuffer), row);
         }
         releaseTable();

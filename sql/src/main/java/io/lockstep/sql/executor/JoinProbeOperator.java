@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.plan.Plan;
-import io.lockstep.sql.type.ValueCosts;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a stream of left rows with a hash table of right rows. */
@@ -67,7 +66,9 @@ final class JoinProbeOperator implements Operator {
         leftRow = row;
         isLeftRowMatched = false;
         join.left().writeKey(row, keyBuffer);
-        candidateEntry = join.left().hasNullKey(row) ? JoinHashTable.NO_ENTRY : table.findFirstMatch(keyBuffer.array(), keyBuffer.size());
+        candidateEntry = join.left().hasNullKey(row)
+                ? JoinHashTable.NO_ENTRY
+                : table.findFirstMatch(keyBuffer.array(), keyBuffer.size());
         keyBuffer.resetAndTrim();
         return true;
     }
@@ -76,7 +77,8 @@ final class JoinProbeOperator implements Operator {
         while (candidateEntry != JoinHashTable.NO_ENTRY) {
             task.chargeWork();
             int entry = candidateEntry;
-            Object[] output = table.decodeRow(entry, padLeftRow(row), join.left().columnCount());
+            Object[] output =
+                    table.decodeRow(entry, padLeftRow(row), join.left().columnCount());
             task.admitComputedRow(output);
             boolean isMatch = join.residual().test(output, task.context());
             candidateEntry = table.findNextMatch(entry);

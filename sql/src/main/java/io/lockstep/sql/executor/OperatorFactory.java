@@ -181,7 +181,8 @@ final class OperatorFactory {
     private Operator createJoin(Plan.Join node) {
         JoinDefinition join = new JoinDefinition(
                 node.kind(),
-JoinInput.of(node.left(), node.leftKeys()), JoinInput.of(node.right(), node.rightKeys()),
+                JoinInput.of(node.left(), node.leftKeys()),
+                JoinInput.of(node.right(), node.rightKeys()),
                 compiler.createEvaluator(node.residual()));
         BinaryOperator<Operator> joiner = (left, right) -> new JoinOperator(task, join, left, right, 0);
         return scans.acceptsKeyFilters() && AdaptiveJoinOperator.isApplicable(node)

@@ -135,7 +135,8 @@ public sealed interface Expression extends EncodedAs<StoredExpression> {
      * The wrapping sum of the {@link io.lockstep.storage.FieldHashes} of {@code values} at {@code positions}, and of
      * {@code partialSums}, where null counts as 0. It has no SQL syntax: the audit adds it to a query.
      */
-    record HashSum(List<Expression> values, List<Integer> positions, List<Expression> partialSums) implements Expression {
+    record HashSum(List<Expression> values, List<Integer> positions, List<Expression> partialSums)
+            implements Expression {
         @Override
         public SqlType type() {
             return SqlType.BIGINT;

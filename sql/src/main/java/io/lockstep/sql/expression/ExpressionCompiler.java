@@ -1,13 +1,13 @@
 package io.lockstep.sql.expression;
 
 import com.google.common.primitives.Ints;
-import io.lockstep.sql.type.ValueCosts;
-import io.lockstep.storage.FieldHashes;
 import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.function.EvaluationContext;
 import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.FieldHashes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -167,7 +167,7 @@ public final class ExpressionCompiler {
                         compileNode(node.otherwise()));
             case Expression.Coalesce node -> compileCoalesce(node);
             case Expression.ArrayConstructor node -> compileArray(node);
-case Expression.HashSum node -> compileHashSum(node);
+            case Expression.HashSum node -> compileHashSum(node);
             case Expression.Subquery _, Expression.OuterReference _ -> subqueryCompiler.apply(expression);
         };
     }

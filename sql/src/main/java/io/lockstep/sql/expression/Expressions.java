@@ -63,7 +63,9 @@ public final class Expressions {
             case Expression.Coalesce node -> new Expression.Coalesce(mapAll(node.operands(), mapper), node.type());
             case Expression.ArrayConstructor node ->
                 new Expression.ArrayConstructor(mapAll(node.elements(), mapper), node.type());
-case Expression.HashSum node -> new Expression.HashSum(mapAll(node.values(), mapper), node.positions(), mapAll(node.partialSums(), mapper));
+            case Expression.HashSum node ->
+                new Expression.HashSum(
+                        mapAll(node.values(), mapper), node.positions(), mapAll(node.partialSums(), mapper));
             case Expression.Subquery node ->
                 new Expression.Subquery(
                         node.id(), node.kind(), node.plan(), mapAll(node.arguments(), mapper), node.type());

@@ -45,7 +45,8 @@ public sealed interface StoredExpression {
 
     record ArrayConstructor(List<Expression> elements, SqlType type) implements StoredExpression {}
 
-    record HashSum(List<Expression> values, List<Integer> positions, List<Expression> partialSums) implements StoredExpression {}
+    record HashSum(List<Expression> values, List<Integer> positions, List<Expression> partialSums)
+            implements StoredExpression {}
 
     record Subquery(int id, Expression.SubqueryKind kind, Plan plan, List<Expression> arguments, SqlType type)
             implements StoredExpression {}
@@ -71,8 +72,8 @@ public sealed interface StoredExpression {
                 new SimpleCase(node.operand(), node.candidates(), node.results(), node.otherwise());
             case Expression.Coalesce node -> new Coalesce(node.operands(), node.type());
             case Expression.ArrayConstructor node -> new ArrayConstructor(node.elements(), node.type());
-case Expression.HashSum node -> new HashSum(node.values(), node.positions(), node.partialSums());
-case Expression.Subquery node ->
+            case Expression.HashSum node -> new HashSum(node.values(), node.positions(), node.partialSums());
+            case Expression.Subquery node ->
                 new Subquery(node.id(), node.kind(), node.plan(), node.arguments(), node.type());
         };
     }
@@ -98,8 +99,8 @@ case Expression.Subquery node ->
                 new Expression.SimpleCase(node.operand(), node.candidates(), node.results(), node.otherwise());
             case Coalesce node -> new Expression.Coalesce(node.operands(), node.type());
             case ArrayConstructor node -> new Expression.ArrayConstructor(node.elements(), node.type());
-case HashSum node -> new Expression.HashSum(node.values(), node.positions(), node.partialSums());
-case Subquery node ->
+            case HashSum node -> new Expression.HashSum(node.values(), node.positions(), node.partialSums());
+            case Subquery node ->
                 new Expression.Subquery(node.id(), node.kind(), node.plan(), node.arguments(), node.type());
         };
     }

@@ -1,15 +1,15 @@
 package io.lockstep.sql.packed;
 
-import io.lockstep.sql.type.ValueCosts;
-import io.lockstep.storage.PackedRow;
 import com.google.common.primitives.Ints;
-import io.lockstep.storage.FieldHashes;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.function.FunctionRegistry;
 import io.lockstep.sql.function.ScalarFunction;
 import io.lockstep.sql.type.Numerics;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import io.lockstep.sql.type.ValueCosts;
+import io.lockstep.storage.FieldHashes;
+import io.lockstep.storage.PackedRow;
 import org.jspecify.annotations.Nullable;
 
 /** An expression that is evaluated to a {@code long} without boxing. */
@@ -26,7 +26,7 @@ interface IntegerOperand {
         }
         return switch (FieldOperand.removeIdentityCasts(expression)) {
             case Expression.Call call -> tryCompileCall(call);
-case Expression.HashSum sum when sum.hashesOnlyColumns() -> compileHashSum(sum);
+            case Expression.HashSum sum when sum.hashesOnlyColumns() -> compileHashSum(sum);
             case Expression.Cast cast
             when type.isInteger() && cast.operand().type().isInteger() -> {
                 IntegerOperand operand = tryCompile(cast.operand());
@@ -38,7 +38,9 @@ case Expression.HashSum sum when sum.hashesOnlyColumns() -> compileHashSum(sum);
     }
 
     private static IntegerOperand compileHashSum(Expression.HashSum node) {
-        int[] columns = node.values().stream().mapToInt(value -> ((Expression.Column) value).index()).toArray();
+        int[] columns = node.values().stream()
+                .mapToInt(value -> ((Expression.Column) value).index())
+                .toArray();
         int[] positions = Ints.toArray(node.positions());
         return context -> {
             PackedRow row = context.row;

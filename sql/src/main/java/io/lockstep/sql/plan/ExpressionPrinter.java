@@ -1,8 +1,8 @@
 package io.lockstep.sql.plan;
 
-import io.lockstep.sql.expression.Expressions;
 import com.google.common.collect.Lists;
 import io.lockstep.sql.expression.Expression;
+import io.lockstep.sql.expression.Expressions;
 import io.lockstep.sql.type.TextFormat;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
@@ -51,7 +51,7 @@ public final class ExpressionPrinter {
             case Expression.SimpleCase node ->
                 "CASE " + print(node.operand()) + printBranches(node.candidates(), node.results(), node.otherwise());
             case Expression.Coalesce node -> "COALESCE(" + printAll(node.operands()) + ")";
-case Expression.HashSum node -> "hash_sum(" + printAll(Expressions.getChildren(node)) + ")";
+            case Expression.HashSum node -> "hash_sum(" + printAll(Expressions.getChildren(node)) + ")";
             case Expression.ArrayConstructor node -> "ARRAY[" + printAll(node.elements()) + "]";
             case Expression.Subquery node -> node.kind() + " subquery(" + printAll(node.arguments()) + ")";
         };

@@ -1,6 +1,5 @@
 package io.lockstep.sql.plan;
 
-import java.util.Set;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.sql.catalog.TableColumn;
@@ -11,6 +10,7 @@ import io.lockstep.sql.type.ValueCosts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,8 @@ public record ScanFragment(
         }
         List<Expression> outputs = reduction instanceof Projection projection ? projection.outputs() : List.of();
         Object[] missingValues = table.columns().stream()
-                .limit(Expressions.addReferencedColumns((BitSet) columns.clone(), outputs).length())
+                .limit(Expressions.addReferencedColumns((BitSet) columns.clone(), outputs)
+                        .length())
                 .map(TableColumn::missingValue)
                 .toArray();
         return new ScanFragment(missingValues, columns.stream().boxed().toList(), filter, reduction, context);

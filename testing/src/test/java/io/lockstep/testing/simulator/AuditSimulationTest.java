@@ -165,7 +165,8 @@ class AuditSimulationTest {
             executeSql("INSERT INTO items VALUES (%d, %d, repeat('%d', 700000))".formatted(id, id, id));
         }
         executeSql(
-                "CREATE MATERIALIZED VIEW wide AS SELECT i.id, i.label FROM items i JOIN rules r ON r.owner_id + 1 = i.owner_id + 1");
+                "CREATE MATERIALIZED VIEW wide AS SELECT i.id, i.label FROM items i JOIN rules r ON r.owner_id + 1 = i.owner_id + 1"
+                        + " AND i.label <> r.hidden_label");
         IntSummaryStatistics pageSizes = new IntSummaryStatistics();
         simulation.network().setInterceptor((_, _, message) -> {
             if (message.toString().contains("ExchangePage")) {

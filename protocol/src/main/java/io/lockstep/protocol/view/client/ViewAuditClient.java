@@ -19,7 +19,6 @@ import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.Message;
 import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.codec.ByteReader;
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Codec;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
@@ -96,8 +95,7 @@ public final class ViewAuditClient {
         List<SampledRow> rows = new ArrayList<>();
         SampledRow.Sampler sampler = new SampledRow.Sampler();
         PackedRows.RowDecoder<SampledRow> sampleRow = (bytes, offset, length) -> sampler.sampleRow(
-                RowDigests.hashStoredRow(bytes, offset, length),
-                () -> RowCodec.decode(bytes, offset, length));
+                RowDigests.hashStoredRow(bytes, offset, length), () -> RowCodec.decode(bytes, offset, length));
         Predicate<Page> addPage = page -> {
             PackedRows.decodeLazily(page.rows(), sampleRow).stream()
                     .limit(maxRows - rows.size())
