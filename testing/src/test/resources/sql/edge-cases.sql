@@ -81,3 +81,4 @@ SELECT '99.99'::smallint;
 SELECT '{"\\x00"}'::bytea[] || b FROM (VALUES ('\x01'::bytea)) v (b) GROUP BY '{"\\x00"}'::bytea[] || b;
 PREPARE padded AS SELECT $1 BETWEEN 'a'::varchar AND 'a'::char(2);
 EXECUTE padded ('a ');
+SELECT ARRAY['a '::bpchar, 'b']::text, ARRAY['a'::char(2), 'b'::char(3)]::varchar;

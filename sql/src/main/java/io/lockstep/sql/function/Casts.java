@@ -46,7 +46,7 @@ public final class Casts {
         if (target.isPadded() && source.isString()) {
             return (value, context) -> TextFormat.format(value, source, context.getTimeZone());
         }
-        if (source.isPadded()) {
+        if (source.isPadded() && !source.isArray()) {
             Converter converter = createConverter(SqlType.BPCHAR, target, isExplicit);
             return (value, context) -> converter.convert(Typmods.apply(value, SqlType.BPCHAR, false), context);
         }
