@@ -1,5 +1,6 @@
 package io.lockstep.simulation;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
@@ -171,6 +172,7 @@ public final class SimulatedLoop implements EventLoop {
 
         /** Returns the callback to run on the loop. */
         Runnable runWork() {
+long startUnits = WorkMeter.getCurrent().getTotalUnits();
             try {
                 T result = work.call();
                 return () -> onSuccess.accept(result);
@@ -178,7 +180,9 @@ public final class SimulatedLoop implements EventLoop {
                 return () -> onFailure.accept(e);
             } catch (RetryLaterError _) {
                 return () -> schedule(RETRY_DELAY_NANOS, () -> runBlocking(work, onSuccess, onFailure));
-            }
+} finally {
+simulation.addBlockingWork(WorkMeter.getCurrent().getTotalUnits() - startUnits);
+}
         }
     }
 }

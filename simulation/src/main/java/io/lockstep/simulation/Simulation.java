@@ -1,5 +1,6 @@
 package io.lockstep.simulation;
 
+import io.lockstep.runtime.work.WorkMeter;
 import com.google.common.math.LongMath;
 import io.lockstep.runtime.Cancellable;
 import java.time.Duration;
@@ -26,6 +27,8 @@ public final class Simulation {
     private long nowNanos;
     private long eventCount;
     private long traceHash;
+private long blockingWorkUnits;
+private long maxEventWorkUnits;
 
     public Simulation(long seed) {
         this.seed = seed;
@@ -49,7 +52,14 @@ public final class Simulation {
         return eventCount;
     }
 
-    /** Returns a digest of all event times and network bytes so far. Two runs of one seed must agree on it. */
+    /** Returns the most {@link WorkMeter} units that one event has used on its loop since the previous call. */
+public long takeMaxEventWorkUnits() {
+long unitCount = maxEventWorkUnits;
+maxEventWorkUnits = 0;
+return unitCount;
+}
+
+/** Returns a digest of all event times and network bytes so far. Two runs of one seed must agree on it. */
     public long traceHash() {
         return traceHash;
     }
@@ -90,7 +100,9 @@ public final class Simulation {
             if (event.task != null) {
                 nowNanos = event.timeNanos;
                 addToTrace(nowNanos);
-                event.task.run();
+                long startUnits = getLoopWorkUnits();
+event.task.run();
+maxEventWorkUnits = Math.max(maxEventWorkUnits, getLoopWorkUnits() - startUnits);
             }
         }
         return true;
@@ -105,7 +117,16 @@ public final class Simulation {
         return elements.get(random.nextInt(elements.size()));
     }
 
-    void addToTrace(long value) {
+    /** Excludes work that a real node does on a blocking thread from {@link #takeMaxEventWorkUnits}. */
+void addBlockingWork(long unitCount) {
+blockingWorkUnits += unitCount;
+}
+
+private long getLoopWorkUnits() {
+return WorkMeter.getCurrent().getTotalUnits() - blockingWorkUnits;
+}
+
+void addToTrace(long value) {
         traceHash = Long.rotateLeft(traceHash ^ value, 27) * 0x9E3779B97F4A7C15L;
     }
 

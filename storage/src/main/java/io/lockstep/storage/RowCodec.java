@@ -301,7 +301,7 @@ public final class RowCodec {
                         readSigned(bytes, offset + 1, Long.BYTES),
                         readSigned(bytes, offset + 1 + Long.BYTES, Long.BYTES));
             case TEXT -> readText(bytes, offset);
-            case DECIMAL -> Decimals.parse(readText(bytes, offset));
+            case DECIMAL -> Decimals.parseFormatted(readText(bytes, offset));
             case BYTES -> copyPayload(bytes, offset);
             case ARRAY -> Arrays.asList(decode(copyPayload(bytes, offset)));
         };

@@ -95,13 +95,12 @@ public final class ValueCosts {
      */
     public static long chargeRow(@Nullable Object[] row) {
         long byteCount = 0;
-        for (Object value : row) {
-            if (!isSmall(value)) {
+        for (int index = 0; index < row.length; index++) { Object value = row[index]; if (!isSmall(value)) {
                 chargeValue(value, 0);
                 byteCount += Values.estimateValueBytes(value);
                 if (value instanceof BigDecimal number) {
-                    // The value keeps its text, in case a loop encodes the row later.
-                    var _ = Decimals.format(number);
+                    // An equal value, in case a loop encodes the row later.
+row[index] = Decimals.preformat(number);
                 }
             }
         }
