@@ -74,14 +74,14 @@ final class ReplicaSet {
                     return dataflow == null
                             || dataflow.state() != Dataflow.State.ACTIVE
                             || entry.getValue().isServingOrAbandoned()
-                            || hasExceededLimit(dataflow);
+                            || isBlockedByData(dataflow);
                 });
     }
 
     /** After any other failure the rebuild is expected to succeed, and the node waits for it. */
-    private boolean hasExceededLimit(Dataflow dataflow) {
+    private boolean isBlockedByData(Dataflow dataflow) {
         SqlError failure = context.cluster().viewBacklog().failures().get(dataflow.id());
-        return failure != null && ReplicaFailures.isLimitExceeded(failure);
+        return failure != null && (ReplicaFailures.isLimitExceeded(failure) || ReplicaFailures.isSlowStep(failure));
     }
 
     private ViewReplica createReplica(PartitionKey key, Dataflow dataflow) {
