@@ -91,7 +91,8 @@ public final class SessionMemory {
 
     private boolean hasRoom(long byteCount, long sessionBytes) {
         long headroomBytes = sessionBytes > MAX_SMALL_SESSION_BYTES ? pool.getCapacityBytes() / 8 : 0;
-        return byteCount + headroomBytes <= pool.getAvailableBytes();
+        return byteCount + headroomBytes <= pool.getAvailableBytes()
+                && (headroomBytes == 0 || pool.fitsReserve(byteCount));
     }
 
     /** The memory of one buffer whose size changes. */

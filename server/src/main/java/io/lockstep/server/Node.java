@@ -46,6 +46,7 @@ public final class Node {
         this.stores = stores;
         this.config = config;
         this.memory = memory;
+        memory.startTimer(runtime.loop(0));
         this.shardLanes = new ShardLanes(runtime, config.descriptor().shardLaneCount(), config.replication());
     }
 

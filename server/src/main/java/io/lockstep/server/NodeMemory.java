@@ -1,6 +1,9 @@
 package io.lockstep.server;
 
+import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
+import io.lockstep.runtime.memory.MemoryReserve;
+import io.lockstep.runtime.memory.MemoryReserve.Lifetime;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Locale;
 
@@ -8,21 +11,28 @@ import java.util.Locale;
 final class NodeMemory {
     private final MemoryPlan.Shares shares;
     private final MeterRegistry metrics;
-    private final MemoryPool reserve;
+    private final MemoryReserve reserve;
 
     NodeMemory(MemoryPlan.Shares shares, MeterRegistry metrics) {
         this.shares = shares;
         this.metrics = metrics;
-        this.reserve = new MemoryPool("reserve", shares.reserveBytes()).registerMetrics(metrics);
+        this.reserve = new MemoryReserve(shares.reserveBytes(), metrics);
+    }
+
+    void startTimer(EventLoop loop) {
+        loop.execute(() -> reserve.startOvercommitTimer(loop));
     }
 
     MemoryPool createPool(MemoryPlan.Pool pool) {
         String name = pool.name().toLowerCase(Locale.ROOT);
         long capacityBytes = shares.getCapacityBytes(pool);
         MemoryPool created = switch (pool) {
-            case COMPUTATIONS, LARGE_ARRAYS -> reserve.createTransientChild(name, capacityBytes);
+            case COMPUTATIONS, LARGE_ARRAYS -> reserve.createPool(name, capacityBytes, Lifetime.TRANSIENT);
+            case WRITE_SETS -> reserve.createPool(name, capacityBytes, Lifetime.REQUEST);
             default ->
-                pool.role() == null ? reserve.createChild(name, capacityBytes) : new MemoryPool(name, capacityBytes);
+                pool.role() == null
+                        ? reserve.createPool(name, capacityBytes, Lifetime.SESSION)
+                        : new MemoryPool(name, capacityBytes);
         };
         return created.registerMetrics(metrics);
     }

@@ -1,10 +1,10 @@
 package io.lockstep.simulation;
 
-import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.work.ComputeThread;
+import io.lockstep.runtime.work.WorkMeter;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -172,7 +172,7 @@ public final class SimulatedLoop implements EventLoop {
 
         /** Returns the callback to run on the loop. */
         Runnable runWork() {
-long startUnits = WorkMeter.getCurrent().getTotalUnits();
+            long startUnits = WorkMeter.getCurrent().getTotalUnits();
             try {
                 T result = work.call();
                 return () -> onSuccess.accept(result);
@@ -180,9 +180,9 @@ long startUnits = WorkMeter.getCurrent().getTotalUnits();
                 return () -> onFailure.accept(e);
             } catch (RetryLaterError _) {
                 return () -> schedule(RETRY_DELAY_NANOS, () -> runBlocking(work, onSuccess, onFailure));
-} finally {
-simulation.addBlockingWork(WorkMeter.getCurrent().getTotalUnits() - startUnits);
-}
+            } finally {
+                simulation.addBlockingWork(WorkMeter.getCurrent().getTotalUnits() - startUnits);
+            }
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.lockstep.simulation;
 
-import io.lockstep.runtime.work.WorkMeter;
 import com.google.common.math.LongMath;
 import io.lockstep.runtime.Cancellable;
+import io.lockstep.runtime.work.WorkMeter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,8 @@ public final class Simulation {
     private long nowNanos;
     private long eventCount;
     private long traceHash;
-private long blockingWorkUnits;
-private long maxEventWorkUnits;
+    private long blockingWorkUnits;
+    private long maxEventWorkUnits;
 
     public Simulation(long seed) {
         this.seed = seed;
@@ -53,13 +53,13 @@ private long maxEventWorkUnits;
     }
 
     /** Returns the most {@link WorkMeter} units that one event has used on its loop since the previous call. */
-public long takeMaxEventWorkUnits() {
-long unitCount = maxEventWorkUnits;
-maxEventWorkUnits = 0;
-return unitCount;
-}
+    public long takeMaxEventWorkUnits() {
+        long unitCount = maxEventWorkUnits;
+        maxEventWorkUnits = 0;
+        return unitCount;
+    }
 
-/** Returns a digest of all event times and network bytes so far. Two runs of one seed must agree on it. */
+    /** Returns a digest of all event times and network bytes so far. Two runs of one seed must agree on it. */
     public long traceHash() {
         return traceHash;
     }
@@ -101,8 +101,8 @@ return unitCount;
                 nowNanos = event.timeNanos;
                 addToTrace(nowNanos);
                 long startUnits = getLoopWorkUnits();
-event.task.run();
-maxEventWorkUnits = Math.max(maxEventWorkUnits, getLoopWorkUnits() - startUnits);
+                event.task.run();
+                maxEventWorkUnits = Math.max(maxEventWorkUnits, getLoopWorkUnits() - startUnits);
             }
         }
         return true;
@@ -118,15 +118,15 @@ maxEventWorkUnits = Math.max(maxEventWorkUnits, getLoopWorkUnits() - startUnits)
     }
 
     /** Excludes work that a real node does on a blocking thread from {@link #takeMaxEventWorkUnits}. */
-void addBlockingWork(long unitCount) {
-blockingWorkUnits += unitCount;
-}
+    void addBlockingWork(long unitCount) {
+        blockingWorkUnits += unitCount;
+    }
 
-private long getLoopWorkUnits() {
-return WorkMeter.getCurrent().getTotalUnits() - blockingWorkUnits;
-}
+    private long getLoopWorkUnits() {
+        return WorkMeter.getCurrent().getTotalUnits() - blockingWorkUnits;
+    }
 
-void addToTrace(long value) {
+    void addToTrace(long value) {
         traceHash = Long.rotateLeft(traceHash ^ value, 27) * 0x9E3779B97F4A7C15L;
     }
 

@@ -10,22 +10,24 @@ public final class Decimals {
     static final int MAX_SHORT_LENGTH = 256;
 
     /** A long value with its plain text and precision, which would each take milliseconds to compute again. */
-@SuppressWarnings("serial") // Never serialized.
-private static final class FormattedDecimal extends BigDecimal {
-private final String plainText;
-private final int digitCount;
+    @SuppressWarnings("serial") // Never serialized.
+    private static final class FormattedDecimal extends BigDecimal {
+        private final String plainText;
+        private final int digitCount;
 
-FormattedDecimal(BigDecimal value, String plainText) {
-super(value.unscaledValue(), value.scale());
-this.plainText = plainText;
-this.digitCount = value.precision();
-}
+        FormattedDecimal(BigDecimal value, String plainText) {
+            super(value.unscaledValue(), value.scale());
+            this.plainText = plainText;
+            this.digitCount = value.precision();
+        }
 
-@Override
-public int precision() { return digitCount; }
-}
+        @Override
+        public int precision() {
+            return digitCount;
+        }
+    }
 
-private Decimals() {}
+    private Decimals() {}
 
     /** Estimates the {@link WorkMeter} units of a conversion or an arithmetic operation. */
     public static long estimateWorkUnits(long digitCount) {
@@ -39,19 +41,21 @@ private Decimals() {}
     }
 
     /** Parses a result of {@link #format}. Formatting the value again takes no work. */
-static BigDecimal parseFormatted(String plainText) {
-BigDecimal value = parse(plainText);
-return plainText.length() <= MAX_SHORT_LENGTH ? value : new FormattedDecimal(value, plainText);
-}
+    static BigDecimal parseFormatted(String plainText) {
+        BigDecimal value = parse(plainText);
+        return plainText.length() <= MAX_SHORT_LENGTH ? value : new FormattedDecimal(value, plainText);
+    }
 
-/** Returns an equal value that takes no work to format, so that a computation can convert it for an event loop. */
-public static BigDecimal preformat(BigDecimal value) {
-return value instanceof FormattedDecimal ? value : new FormattedDecimal(value, format(value));
-}
+    /** Returns an equal value that takes no work to format, so that a computation can convert it for an event loop. */
+    public static BigDecimal preformat(BigDecimal value) {
+        return value instanceof FormattedDecimal ? value : new FormattedDecimal(value, format(value));
+    }
 
-/** Like {@link BigDecimal#toPlainString}. */
-public static String format(BigDecimal value) {
-if (value instanceof FormattedDecimal formatted) { return formatted.plainText; }
+    /** Like {@link BigDecimal#toPlainString}. */
+    public static String format(BigDecimal value) {
+        if (value instanceof FormattedDecimal formatted) {
+            return formatted.plainText;
+        }
         if (value.precision() <= MAX_SHORT_LENGTH) {
             return value.toPlainString();
         }

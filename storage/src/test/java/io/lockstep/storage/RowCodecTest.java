@@ -2,29 +2,30 @@ package io.lockstep.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class RowCodecTest {
     @Test
-void longDecimalsKeepTheirValuePrecisionAndEncoding() {
-String digits = "1234567890".repeat(30);
-for (String text : List.of(digits, "-" + digits + ".50", "0.000" + digits, "0." + "0".repeat(300), digits + "e5")) {
-BigDecimal value = new BigDecimal(text);
-byte[] encoded = RowCodec.encode(new Object[] {value});
-BigDecimal formatted = Decimals.preformat(value);
-assertThat(formatted).isEqualTo(value);
-assertThat(formatted.precision()).isEqualTo(value.precision());
-assertThat(RowCodec.encode(new Object[] {formatted})).isEqualTo(encoded);
-assertThat(KeyCodec.encodeValue(RowCodec.decode(encoded)[0])).isEqualTo(KeyCodec.encodeValue(value));
-}
-}
+    void longDecimalsKeepTheirValuePrecisionAndEncoding() {
+        String digits = "1234567890".repeat(30);
+        for (String text :
+                List.of(digits, "-" + digits + ".50", "0.000" + digits, "0." + "0".repeat(300), digits + "e5")) {
+            BigDecimal value = new BigDecimal(text);
+            byte[] encoded = RowCodec.encode(new Object[] {value});
+            BigDecimal formatted = Decimals.preformat(value);
+            assertThat(formatted).isEqualTo(value);
+            assertThat(formatted.precision()).isEqualTo(value.precision());
+            assertThat(RowCodec.encode(new Object[] {formatted})).isEqualTo(encoded);
+            assertThat(KeyCodec.encodeValue(RowCodec.decode(encoded)[0])).isEqualTo(KeyCodec.encodeValue(value));
+        }
+    }
 
-@Test
+    @Test
     void roundTripsEveryType() {
         Object[] row = {
             null,

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -25,59 +24,42 @@ public final class MemoryPool {
     private final String name;
     private final long capacityBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
-    private final @Nullable MemoryPool parent;
-    private final List<MemoryPool> children = new CopyOnWriteArrayList<>();
-    private final List<MemoryPool> transientChildren = new CopyOnWriteArrayList<>();
+    private final @Nullable MemoryReserve reserve;
 
     /** In arrival order, and guarded by itself. */
     private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
 
     private volatile int waiterCount;
+    private volatile long awaitedBytes;
 
     public MemoryPool(String name, long capacityBytes) {
         this(name, capacityBytes, null);
     }
 
-    private MemoryPool(String name, long capacityBytes, @Nullable MemoryPool parent) {
+    MemoryPool(String name, long capacityBytes, @Nullable MemoryReserve reserve) {
         checkArgument(capacityBytes >= 0, "capacityBytes of pool %s is %s", name, capacityBytes);
         this.name = name;
         this.capacityBytes = capacityBytes;
-        this.parent = parent;
+        this.reserve = reserve;
     }
 
-    /**
-     * Returns a pool whose reservations also count in this one. While this one is full, the child grants a request only
-     * if it uses at most an eighth of its own capacity, so no child can starve another.
-     */
-    public MemoryPool createChild(String childName, long childCapacityBytes) {
-        MemoryPool child = new MemoryPool(childName, childCapacityBytes, this);
-        children.add(child);
-        return child;
+    /** Returns whether the pool's {@link MemoryReserve} allows {@code byteCount} more. Check it before {@link #forceReserve}. */
+    public boolean fitsReserve(long byteCount) {
+        return reserve == null || reserve.admitsGrowth(this, byteCount);
     }
 
-    /**
-     * Like {@link #createChild}, for a pool whose holders release their memory without waiting for any pool. All children
-     * can therefore wait for it without deadlock; see {@link #wouldOvercommitParent}.
-     */
-    public MemoryPool createTransientChild(String childName, long childCapacityBytes) {
-        MemoryPool child = createChild(childName, childCapacityBytes);
-        transientChildren.add(child);
-        return child;
-    }
-
-    /**
-     * Returns whether {@code byteCount} must wait even in an empty pool: it is a large share of this pool, would take the
-     * parent beyond 1.5 times its capacity, and a transient pool is about to release a large amount.
-     */
+    /** Returns whether {@code byteCount} exceeds the limit of the reserve while a transient pool is about to release much. */
     public boolean wouldOvercommitParent(long byteCount) {
-        return parent != null
-                && isLargeShare(getReservedBytes() + byteCount)
-                && parent.getReservedBytes() + byteCount - parent.capacityBytes > parent.capacityBytes / 2
-                && parent.transientChildren.stream().anyMatch(pool -> pool.isLargeShare(pool.getReservedBytes()));
+        return reserve != null && reserve.mustAwaitTransientPool(this, byteCount);
     }
 
-    private boolean isLargeShare(long byteCount) {
-        return byteCount > capacityBytes / 8;
+    boolean isLargeAfterAdding(long byteCount) {
+        return getReservedBytes() + byteCount > capacityBytes / 8;
+    }
+
+    /** Returns the size of the first waiting request, or 0. */
+    long getAwaitedBytes() {
+        return awaitedBytes;
     }
 
     /** Exports the capacity, the reserved bytes and the number of waiting requests, and returns this pool. */
@@ -117,19 +99,7 @@ public final class MemoryPool {
 
     /** Like {@link #hasWaiters}, for a transient pool, for which requests of its siblings may wait too. */
     public boolean isAwaited() {
-        return hasWaiters()
-                || (parent != null
-                        && isLargeShare(getReservedBytes())
-                        && parent.children.stream().anyMatch(MemoryPool::awaitsTransientPool));
-    }
-
-    private boolean awaitsTransientPool() {
-        if (waiterCount == 0) {
-            return false;
-        }
-        synchronized (waiters) {
-            return !waiters.isEmpty() && wouldOvercommitParent(waiters.getFirst().byteCount);
-        }
+        return hasWaiters() || (reserve != null && isLargeAfterAdding(0) && reserve.hasBlockedRequest());
     }
 
     /** Returns an empty reservation. */
@@ -146,18 +116,17 @@ public final class MemoryPool {
     public void forceReserve(long byteCount) {
         checkByteCount(byteCount);
         reservedBytes.addAndGet(byteCount);
-        countInParent(byteCount);
+        countInReserve(byteCount);
     }
 
     public void release(long byteCount) {
         checkByteCount(byteCount);
         long remainingBytes = reservedBytes.addAndGet(-byteCount);
         checkState(remainingBytes >= 0, "pool %s released %s bytes more than it reserved", name, -remainingBytes);
-        if (parent == null) {
+        if (reserve == null) {
             grantWaiters();
         } else {
-            parent.release(byteCount);
-            parent.children.forEach(MemoryPool::grantWaiters);
+            reserve.recordRelease(byteCount);
         }
     }
 
@@ -173,7 +142,7 @@ public final class MemoryPool {
         Waiter waiter = new Waiter(byteCount, loop, onReserved);
         synchronized (waiters) {
             waiters.add(waiter);
-            waiterCount = waiters.size();
+            publishWaiters();
         }
         grantWaiters();
         return waiter;
@@ -186,31 +155,34 @@ public final class MemoryPool {
 
     private boolean tryAdd(long byteCount) {
         checkByteCount(byteCount);
+        return reserve == null ? tryAddWithinCapacity(byteCount) : reserve.tryAdd(this, byteCount);
+    }
+
+    boolean tryAddWithinCapacity(long byteCount) {
         while (true) {
             long currentBytes = reservedBytes.get();
             if (currentBytes > 0 && byteCount > capacityBytes - currentBytes) {
                 return false;
             }
-            if (parent != null && isLargeShare(currentBytes) && byteCount > parent.getAvailableBytes()) {
-                return false;
-            }
-            if (wouldOvercommitParent(byteCount)) {
-                return false;
-            }
             if (reservedBytes.compareAndSet(currentBytes, currentBytes + byteCount)) {
-                countInParent(byteCount);
+                countInReserve(byteCount);
                 return true;
             }
         }
     }
 
-    private void countInParent(long byteCount) {
-        if (parent != null) {
-            parent.forceReserve(byteCount);
+    private void countInReserve(long byteCount) {
+        if (reserve != null) {
+            reserve.recordGrowth(byteCount);
         }
     }
 
-    private void grantWaiters() {
+    private void publishWaiters() {
+        waiterCount = waiters.size();
+        awaitedBytes = waiters.isEmpty() ? 0 : waiters.getFirst().byteCount;
+    }
+
+    void grantWaiters() {
         if (waiterCount == 0) {
             return;
         }
@@ -219,7 +191,7 @@ public final class MemoryPool {
             while (!waiters.isEmpty() && tryAdd(waiters.getFirst().byteCount)) {
                 granted.add(waiters.removeFirst());
             }
-            waiterCount = waiters.size();
+            publishWaiters();
         }
         granted.forEach(waiter -> waiter.loop.execute(waiter::deliverReservation));
     }
@@ -255,7 +227,7 @@ public final class MemoryPool {
             isCancelled = true;
             synchronized (waiters) {
                 waiters.remove(this);
-                waiterCount = waiters.size();
+                publishWaiters();
             }
             grantWaiters();
         }

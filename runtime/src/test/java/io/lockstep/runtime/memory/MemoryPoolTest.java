@@ -30,24 +30,6 @@ class MemoryPoolTest {
     }
 
     @Test
-    void emptyChildOfAnOvercommittedPoolWaitsOnlyForTransientMemory() {
-        MemoryPool held = pool.createChild("held", 80);
-        MemoryPool arrays = pool.createTransientChild("arrays", 80);
-        MemoryPool work = pool.createChild("work", 80);
-        held.forceReserve(200);
-        assertThat(arrays.tryReserve(60)).isTrue();
-        assertThat(work.tryReserve(10)).isTrue();
-        work.release(10);
-
-        var _ = work.reserveWhenAvailable(60, tasks::add, granted::add);
-        assertThat(listGrantedBytes()).isEmpty();
-        assertThat(arrays.isAwaited()).isTrue();
-
-        arrays.release(60);
-        assertThat(listGrantedBytes()).containsExactly(60L);
-    }
-
-    @Test
     void smallRequestsDoNotOvertakeAWaitingOne() {
         pool.forceReserve(60);
         requestBytes(90);
@@ -70,19 +52,6 @@ class MemoryPoolTest {
         undelivered.cancel();
         assertThat(listGrantedBytes()).isEmpty();
         assertThat(pool.getReservedBytes()).isEqualTo(60);
-    }
-
-    @Test
-    void aChildWaitsForItsSiblingsUnlessItIsNearlyEmpty() {
-        MemoryPool first = pool.createChild("first", 80);
-        MemoryPool second = pool.createChild("second", 80);
-        first.forceReserve(80);
-        assertThat(second.tryReserve(30)).isTrue();
-        second.reserveWhenAvailable(10, tasks::add, granted::add);
-        assertThat(listGrantedBytes()).isEmpty();
-        first.release(20);
-        assertThat(listGrantedBytes()).containsExactly(10L);
-        assertThat(pool.getReservedBytes()).isEqualTo(100);
     }
 
     @Test

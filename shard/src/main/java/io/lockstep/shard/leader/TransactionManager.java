@@ -194,11 +194,13 @@ final class TransactionManager {
     boolean reserveMemory(Transaction transaction) {
         MemoryPool pool = services.openTransactions;
         long byteCount = transaction.writeSet.estimateHeapBytes();
+        long growthBytes = byteCount - transaction.reservedBytes;
         long otherBytes = pool.getReservedBytes() - transaction.reservedBytes;
         // A transaction of the largest size may exceed the pool, and small ones must not prevent that.
         boolean hasCapacity = transaction.writeSet.sizeBytes() <= SMALL_TRANSACTION_BYTES
-                || byteCount - transaction.reservedBytes <= pool.getAvailableBytes()
-                || otherBytes <= pool.getCapacityBytes() / 8;
+                || growthBytes <= 0
+                || ((growthBytes <= pool.getAvailableBytes() || otherBytes <= pool.getCapacityBytes() / 8)
+                        && pool.fitsReserve(growthBytes));
         if (hasCapacity) {
             setReservedBytes(transaction, byteCount);
         }

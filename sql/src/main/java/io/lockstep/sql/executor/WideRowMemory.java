@@ -101,7 +101,9 @@ public final class WideRowMemory {
             return true;
         }
         boolean isAlone = pool.getReservedBytes() == reservation.getReservedBytes();
-        if (isWaiting() || (missingBytes > pool.getAvailableBytes() && !(mayExceedPoolAlone && isAlone))) {
+        if (isWaiting()
+                || !pool.fitsReserve(missingBytes)
+                || (missingBytes > pool.getAvailableBytes() && !(mayExceedPoolAlone && isAlone))) {
             return false;
         }
         reservation.forceGrow(missingBytes);

@@ -95,12 +95,14 @@ public final class ValueCosts {
      */
     public static long chargeRow(@Nullable Object[] row) {
         long byteCount = 0;
-        for (int index = 0; index < row.length; index++) { Object value = row[index]; if (!isSmall(value)) {
+        for (int index = 0; index < row.length; index++) {
+            Object value = row[index];
+            if (!isSmall(value)) {
                 chargeValue(value, 0);
                 byteCount += Values.estimateValueBytes(value);
                 if (value instanceof BigDecimal number) {
                     // An equal value, in case a loop encodes the row later.
-row[index] = Decimals.preformat(number);
+                    row[index] = Decimals.preformat(number);
                 }
             }
         }

@@ -12,6 +12,7 @@ import io.lockstep.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +47,11 @@ final class CostlyCalls {
 
     /** An expression over the columns of a row, and the SQL of each column's value. */
     record Call(String name, Expression expression, List<String> arguments) {
+        /** Returns this call with arguments that depend on the column {@code id}, so that no planner can fold them. */
+        Call withVariableArguments() {
+            return new Call(name, expression, Lists.transform(arguments, "(CASE WHEN id >= 0 THEN %s END)"::formatted));
+        }
+
         String toSql() {
             if (expression instanceof Expression.Cast cast) {
                 return arguments.getFirst() + "::" + cast.type();

@@ -171,11 +171,18 @@ class LargeValueIT {
                         "INSERT INTO documents SELECT 1, i, i::text FROM generate_series(1, 100000) i",
                         "CREATE MATERIALIZED VIEW pairs AS SELECT a.k, count(*), sum(a.id - b.id) FROM documents a JOIN documents b USING (body) GROUP BY a.k",
                         "UPDATE documents SET body = 'equal' WHERE k = 1");
-Thread.sleep(Duration.ofSeconds(SmallCluster.chooseSize(1, 10))); cluster.finishPhase("a join of 10 billion rows"); cluster.killAndRestartNodes();
-cluster.nodes().execute("UPDATE documents SET body = (id / 100000 + id)::text WHERE k = 1",
+        Thread.sleep(Duration.ofSeconds(SmallCluster.chooseSize(1, 10)));
+        cluster.finishPhase("a join of 10 billion rows");
+        cluster.killAndRestartNodes();
+        cluster.nodes()
+                .execute(
+                        "UPDATE documents SET body = (id / 100000 + id)::text WHERE k = 1",
                         "INSERT INTO documents VALUES (1, 0, '1')");
 
-        runLifecycleAtFullSize(() -> assertThat(cluster.query(0, "SELECT * FROM pairs WHERE k = 1")).isEqualTo("1,100003,0"), "pairs");
+        runLifecycleAtFullSize(
+                () -> assertThat(cluster.query(0, "SELECT * FROM pairs WHERE k = 1"))
+                        .isEqualTo("1,100003,0"),
+                "pairs");
     }
 
     private static void runLifecycleAtFullSize(SmallCluster.ContentCheck check, String view) throws Exception {

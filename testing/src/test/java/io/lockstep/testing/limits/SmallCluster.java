@@ -153,7 +153,7 @@ final class SmallCluster implements AutoCloseable {
         return count;
     }
 
-    private void verifyViews() {
+    void verifyViews() {
         Commands.runLockstep("verify", "--url", nodes.getUrl(0)).requireSuccess();
     }
 
