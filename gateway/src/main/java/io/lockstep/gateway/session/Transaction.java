@@ -85,7 +85,7 @@ public final class Transaction implements TransactionContext {
     /** Calls {@link RowParticipant#enqueue}, if the isolation level and the atomicity allow a lock on {@code shardKey}. */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
         RowParticipant rows = session.coordinator().rows();
-        if (!rows.getLockedKeys().isEmpty() && !rows.getLockedKeys().contains(shardKey)) {
+        if (rows.isAdditionalKey(shardKey)) {
             isolation.checkSecondKey();
         }
         isolation.checkLockAllowed();

@@ -1,5 +1,6 @@
 package io.lockstep.gateway.transaction;
 
+import io.lockstep.protocol.shard.ShardClient;
 import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.protocol.shard.ShardTransaction;
 import io.lockstep.protocol.shard.StatementOptions;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a transaction under one shard key value: its transaction on the shard, and its unanswered statements. */
-final class KeyTransaction {
+final class KeyTransaction implements Consumer<ShardResult> {
     enum Phase {
         /** No request has succeeded yet. */
         UNLOCKED,
@@ -32,7 +33,8 @@ final class KeyTransaction {
 
     final ShardTransaction shardTransaction;
     final List<ShardCall> queuedCalls = new ArrayList<>(2);
-    Phase phase = Phase.UNLOCKED;
+    ByteKey shardKey;
+Phase phase = Phase.UNLOCKED;
     MoveRole moveRole = MoveRole.NONE;
     boolean hasWrites;
 
@@ -40,18 +42,25 @@ final class KeyTransaction {
     @Nullable
     SqlError error;
 
-    private final Consumer<ShardResult> resultCallback;
+    private final RequestRound round;
 
     /** The index of the first write among the statements in effect. */
     private int firstWriteIndex = NO_WRITE;
 
-    KeyTransaction(ShardTransaction shardTransaction, BiConsumer<KeyTransaction, ShardResult> onResult) {
-        this.shardTransaction = shardTransaction;
-        this.resultCallback = result -> onResult.accept(this, result);
+    KeyTransaction(ByteKey shardKey, ShardClient shards, RequestRound round) {
+        this.shardKey = shardKey;
+        this.shardTransaction = shards.begin(List.of(shardKey.bytes()), round);
+        this.round = round;
+    }
+
+    @Override
+    public void accept(ShardResult result) {
+        round.onResult(this, result);
     }
 
     /** Reuses this object for a later transaction. */
-    void restart(ByteKey shardKey) {
+    void restart(ByteKey newShardKey) {
+shardKey = newShardKey;
         shardTransaction.restart(List.of(shardKey.bytes()));
         phase = Phase.UNLOCKED;
         moveRole = MoveRole.NONE;
@@ -60,9 +69,9 @@ final class KeyTransaction {
 
     void sendRequest(boolean commits, StatementOptions options) {
         if (commits) {
-            shardTransaction.commit(queuedCalls, options, resultCallback);
+            shardTransaction.commit(queuedCalls, options, this);
         } else {
-            shardTransaction.execute(queuedCalls, options, resultCallback);
+            shardTransaction.execute(queuedCalls, options, this);
         }
     }
 

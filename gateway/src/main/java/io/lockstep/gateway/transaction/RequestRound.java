@@ -1,5 +1,7 @@
 package io.lockstep.gateway.transaction;
 
+import java.util.Comparator;
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.gateway.async.Futures;
@@ -25,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestRound implements ShardTransaction.LockWaitListener {
     private final TransactionContext context;
     private final Supplier<Cancellable> lockWaitReporter;
-    private final List<KeyTransaction> targets = new ArrayList<>(1);
     private final Runnable cancellationListener = this::interruptRequests;
-    private LoopFuture<Void> outcome = LoopFuture.DONE;
+    private List<KeyTransaction> targets = List.of();
+private LoopFuture<Void> outcome = LoopFuture.DONE;
     private boolean commits;
     private int maxPendingCount;
     private int pendingCount;
@@ -59,7 +61,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         failure = null;
     }
 
-    /** Runs the queued statements of {@code keys} in that order, at most {@code maxConcurrency} requests at a time. */
+    /** Runs the queued statements of {@code keys} in that order, at most {@code maxConcurrency} requests at a time. The list must not change meanwhile. */
     LoopFuture<Void> start(List<KeyTransaction> keys, boolean commitsKeys, int maxConcurrency) {
         checkState(!isRunning(), "%s requests of the previous round are pending", pendingCount);
         SqlError obstacle = failure != null ? failure : context.cancellation().reason();
@@ -69,13 +71,12 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         commits = commitsKeys;
         maxPendingCount = maxConcurrency;
         nextIndex = 0;
-        barrierIndex = 0;
-        for (int index = 0; index < keys.size(); index++) {
-            KeyTransaction key = keys.get(index);
-            boolean isDeferred = commits && keys.size() > 1 && key.moveRole == MoveRole.SOURCE;
-            targets.add(isDeferred ? index : barrierIndex++, key);
-        }
-        LoopFuture<Void> result = new LoopFuture<>();
+        targets = keys;
+barrierIndex = keys.size();
+if (commits && keys.size() > 1) {
+deferMoveSources();
+}
+LoopFuture<Void> result = new LoopFuture<>();
         outcome = result;
         context.cancellation().addListener(cancellationListener);
         sendNextRequests();
@@ -100,6 +101,12 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         }
         finishRequest(key);
         sendNextRequests();
+    }
+
+    private void deferMoveSources() {
+        Predicate<KeyTransaction> isSource = key -> key.moveRole == MoveRole.SOURCE;
+        targets = targets.stream().sorted(Comparator.comparing(isSource::test)).toList();
+        barrierIndex -= (int) targets.stream().filter(isSource).count();
     }
 
     private void sendNextRequests() {
@@ -210,7 +217,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
         } else {
             failure = error;
         }
-        targets.clear();
+        targets = List.of();
         if (error == null) {
             outcome.complete(null);
         } else {

@@ -1,5 +1,8 @@
 package io.lockstep.gateway.transaction;
 
+import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.lockstep.gateway.async.Futures;
@@ -40,6 +43,7 @@ public final class RowParticipant implements Participant {
     private static final int MAX_CONCURRENT_REQUESTS = 256;
     private static final int FULL_CALL_COUNT = 1024;
     private static final long FULL_BYTES = 1 << 20;
+private static final ByteKey NO_KEY = new ByteKey(new byte[0]);
 
     /** Up to this many keys are locked one after another, so that applications can avoid deadlocks by their order. */
     private static final int MAX_ORDERED_KEY_COUNT = 64;
@@ -52,11 +56,13 @@ public final class RowParticipant implements Participant {
     private final WritePacer pacer;
     private final RequestRound round;
 
-    /** In the order of their first use, which is also the order of {@link #keysByValue}. */
+    /** In the order of their first use. */
     private final List<KeyTransaction> keys = new ArrayList<>(1);
 
-    private final Map<ByteKey, KeyTransaction> keysByValue = new Object2ObjectLinkedOpenHashMap<>(1);
     private final IntSet usedTableIds = new IntArraySet(4);
+
+/** An index of {@link #keys}, which a transaction with one key does not need. */
+private @Nullable Map<ByteKey, KeyTransaction> keysByValue;
     private @Nullable KeyTransaction spareKey;
     private long additionCount;
     private int unsentCallCount;
@@ -78,7 +84,12 @@ public final class RowParticipant implements Participant {
     }
 
     public Set<ByteKey> getLockedKeys() {
-        return keysByValue.keySet();
+        return keys.isEmpty() ? Set.of() : getKeysByValue().keySet();
+    }
+
+    /** Returns whether the transaction has a key, but not {@code shardKey}. */
+    public boolean isAdditionalKey(ByteKey shardKey) {
+        return isActive() && !keys.isEmpty() && findKey(shardKey) == null;
     }
 
     public IntSet getUsedTableIds() {
@@ -97,7 +108,7 @@ public final class RowParticipant implements Participant {
         return keys.isEmpty()
                 ? List.of()
                 : shardKeys.stream()
-                        .map(value -> keysByValue.get(new ByteKey(value)))
+                        .map(value -> findKey(new ByteKey(value)))
                         .filter(Objects::nonNull)
                         .map(key -> key.shardTransaction.getLockId())
                         .toList();
@@ -114,11 +125,13 @@ public final class RowParticipant implements Participant {
 
     /** Adds {@code shardKey}, and queues {@code call}, if present, until the next {@link #flush} or {@link #commit}. */
     public void enqueue(ByteKey shardKey, @Nullable ShardCall call) {
-        KeyTransaction key = keysByValue.get(shardKey);
+        KeyTransaction key = findKey(shardKey);
         if (key == null) {
             key = beginKeyTransaction(shardKey);
             keys.add(key);
-            keysByValue.put(shardKey, key);
+            if (keysByValue != null) {
+keysByValue.put(shardKey, key);
+}
         }
         additionCount++;
         if (call != null) {
@@ -138,8 +151,8 @@ public final class RowParticipant implements Participant {
         if (sourceKey.equals(destinationKey)) {
             return;
         }
-        KeyTransaction source = requireNonNull(keysByValue.get(sourceKey));
-        KeyTransaction destination = requireNonNull(keysByValue.get(destinationKey));
+        KeyTransaction source = requireNonNull(findKey(sourceKey));
+        KeyTransaction destination = requireNonNull(findKey(destinationKey));
         if (source.moveRole == MoveRole.DESTINATION || destination.moveRole == MoveRole.SOURCE) {
             throw new SqlException(
                             SqlState.INVALID_TRANSACTION_STATE,
@@ -215,7 +228,7 @@ public final class RowParticipant implements Participant {
     /** Prepares a transaction that knows all its keys. Such transactions cannot deadlock among themselves. */
     LoopFuture<Void> prepareInKeyOrder() {
         locksInKeyOrder = true;
-        return runStatements(List.copyOf(new TreeMap<>(keysByValue).values())).thenCompose(_ -> prepare());
+        return runStatements(keys.stream().sorted(Comparator.comparing(key -> key.shardKey)).toList()).thenCompose(_ -> prepare());
     }
 
     /** Returns whether a write has failed or not run, so that the client gets an error for it and not for its COMMIT. */
@@ -283,8 +296,9 @@ public final class RowParticipant implements Participant {
         }
         if (!keys.isEmpty()) {
             spareKey = keys.getFirst();
-            keys.clear();
-            keysByValue.clear();
+spareKey.shardKey = NO_KEY;
+keys.clear();
+keysByValue = null;
         }
         usedTableIds.clear();
         additionCount = 0;
@@ -302,7 +316,7 @@ public final class RowParticipant implements Participant {
         }
         KeyTransaction key = spareKey;
         if (key == null) {
-            return new KeyTransaction(shards.begin(List.of(shardKey.bytes()), round), round::onResult);
+            return new KeyTransaction(shardKey, shards, round);
         }
         spareKey = null;
         key.restart(shardKey);
@@ -311,7 +325,21 @@ public final class RowParticipant implements Participant {
 
     private void removeKeys(Predicate<KeyTransaction> isRemoved) {
         keys.removeIf(isRemoved);
-        keysByValue.values().removeIf(isRemoved);
+        keysByValue = null;
+    }
+
+    private @Nullable KeyTransaction findKey(ByteKey shardKey) {
+        if (keys.size() > 1) {
+            return getKeysByValue().get(shardKey);
+        }
+        return !keys.isEmpty() && keys.getFirst().shardKey.equals(shardKey) ? keys.getFirst() : null;
+    }
+
+    private Map<ByteKey, KeyTransaction> getKeysByValue() {
+        if (keysByValue == null) {
+            keysByValue = new LinkedHashMap<>(Maps.uniqueIndex(keys, key -> key.shardKey));
+        }
+        return keysByValue;
     }
 
     private LoopFuture<Void> awaitAdmission(int shardId) {

@@ -9,19 +9,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The slot in which {@link RequestDispatcher} keeps a request until it is answered. It may then be submitted again. */
-abstract sealed class PendingRequest implements Cancellable {
+abstract sealed class PendingRequest {
     /** Becomes an {@link Operation.Execute} on the leader. */
-    static final class Execute extends PendingRequest {
-        final List<ShardStatement> statements = new ArrayList<>(2);
+    abstract static non-sealed class Execute extends PendingRequest {
+List<? extends ShardStatement> statements = List.of();
         Operation.Mode mode = Operation.Mode.READ;
         long transactionId;
         int keptStatementCount = -1;
         List<byte[]> shardKeys = List.of();
         private @Nullable StatementOptions options;
 
-        Execute(Consumer<ShardResult> callback) {
-            super(callback);
-        }
+        
 
         void setOptions(StatementOptions options) {
             this.options = options;
@@ -35,11 +33,17 @@ abstract sealed class PendingRequest implements Cancellable {
     /** An operation that runs no statement. */
     static final class Control extends PendingRequest {
         final Operation operation;
+private final Consumer<ShardResult> callback;
 
         Control(Operation operation, Consumer<ShardResult> callback) {
-            super(callback);
             this.operation = operation;
-        }
+this.callback = callback;
+}
+
+@Override
+void onResult(ShardResult result) {
+callback.accept(result);
+}
     }
 
     long sequence;
@@ -47,22 +51,22 @@ abstract sealed class PendingRequest implements Cancellable {
     long createdNanos;
     long retransmitNanos;
     int sendCount;
-    boolean isPending;
     boolean isCancelled;
-    private final Consumer<ShardResult> callback;
 
-    private PendingRequest(Consumer<ShardResult> callback) {
-        this.callback = callback;
-    }
+    /** Null unless the request is pending. */
+    @Nullable PendingRequestList list;
 
-    /** Stops costly expressions. The callback still gets the outcome. */
-    @Override
-    public final void cancel() {
-        isCancelled = true;
-    }
+    @Nullable PendingRequest older;
 
-    final void complete(ShardResult result) {
-        isPending = false;
-        callback.accept(result);
+    @Nullable PendingRequest newer;
+
+    abstract void onResult(ShardResult result);
+
+    /** Makes the pending request fail with 57014 if it is evaluating costly expressions. It still gets its result. */
+    public final void cancelEvaluation() {
+        if (list != null) {
+            isCancelled = true;
+            list.hasCancellations = true;
+        }
     }
 }

@@ -76,7 +76,7 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
     }
 
     /** Returns whether a statement has a plan that was not sent before. */
-    private boolean writeCalls(List<ShardStatement> statements) {
+    private boolean writeCalls(List<? extends ShardStatement> statements) {
         output.writeVarInt(statements.size());
         boolean hasNewPlan = false;
         UUID previousPlanId = null;
@@ -131,7 +131,7 @@ final class RequestBatchWriter extends BatchWriter<Operation> {
         }
     }
 
-    private static List<byte[]> listPlans(List<ShardStatement> statements) {
+    private static List<byte[]> listPlans(List<? extends ShardStatement> statements) {
         return statements.stream()
                 .map(ShardStatement::plan)
                 .distinct()

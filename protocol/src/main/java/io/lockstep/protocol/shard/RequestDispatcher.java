@@ -1,5 +1,6 @@
 package io.lockstep.protocol.shard;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -46,7 +47,8 @@ final class RequestDispatcher {
     private final IntToLongFunction voterTerms;
     private final Endpoint endpoint;
     private final EventLoop loop;
-    private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
+    /** Indexed by shard id. */
+private final List<Route> routes = new ArrayList<>();
     private final Map<Address, RequestBatchWriter> writers = new HashMap<>();
     private final CoalescingTask tickTask;
     private long clientId;
@@ -57,7 +59,7 @@ final class RequestDispatcher {
         this.loop = runtime.loop(lane);
         this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
         this.tickTask = CoalescingTask.withDelay(
-                loop, TICK_NANOS, () -> List.copyOf(routes.values()).forEach(Route::checkTimeouts));
+                loop, TICK_NANOS, this::checkTimeouts);
     }
 
     void submit(int shardId, Operation operation, Consumer<ShardResult> callback) {
@@ -69,13 +71,11 @@ final class RequestDispatcher {
         if (clientId == 0) {
             clientId = loop.random().nextLong();
         }
-        Route route = routes.get(shardId);
-        if (route == null) {
-            route = new Route(shardId);
-            routes.put(shardId, route);
-        }
-        route.add(request);
-        tickTask.schedule();
+        while (routes.size() <= shardId) {
+routes.add(new Route(routes.size()));
+}
+routes.get(shardId).add(request);
+tickTask.schedule();
     }
 
     /** Returns the id that the requests carry. The first request assigns it. */
@@ -96,6 +96,14 @@ final class RequestDispatcher {
         routes.get(result.shardId()).onResponse(term, sequence, result);
     }
 
+    private void checkTimeouts() {
+        long now = loop.nowNanos();
+        // The callback of a failed request may add routes.
+        for (int shardId = 0; shardId < routes.size(); shardId++) {
+            routes.get(shardId).checkTimeouts(now);
+        }
+    }
+
     /** Returns how long to wait for a leader that is reachable but cannot commit, as when disks stall. */
     private static long computeTimeoutNanos(PendingRequest request) {
         if (request instanceof PendingRequest.Execute execute) {
@@ -106,9 +114,8 @@ final class RequestDispatcher {
     }
 
     /** The leader of one shard and the requests that await its answer. */
-    private final class Route {
+    private final class Route extends PendingRequestList {
         private final int shardId;
-        private final Long2ObjectLinkedOpenHashMap<PendingRequest> pending = new Long2ObjectLinkedOpenHashMap<>();
         private @Nullable RequestBatchWriter leader;
 
         /** Whether the last leader has reported that it dropped the pending requests. It may lead again in the same term. */
@@ -131,16 +138,13 @@ final class RequestDispatcher {
             request.knownIndex = knownIndex;
             request.createdNanos = now;
             request.sendCount = 0;
-            request.isPending = true;
             request.isCancelled = false;
-            pending.put(request.sequence, request);
-            if (now - lastContactNanos > LEADER_TIMEOUT_NANOS && pending.size() == 1) {
+            if (now - lastContactNanos > LEADER_TIMEOUT_NANOS && getOldest() == null) {
                 // Sending to a node that died meanwhile would turn a certain failure into an unknown outcome.
                 leader = null;
             }
-            if (leader == null) {
-                queryLeader(now);
-            } else {
+            append(request);
+if (leader == null) { queryLeader(now); } else {
                 send(request, now);
             }
         }
@@ -158,20 +162,21 @@ final class RequestDispatcher {
             request.sendCount++;
             request.retransmitNanos = now + Math.min(RETRANSMIT_NANOS * request.sendCount, MAX_RETRANSMIT_NANOS);
             requireNonNull(leader)
-                    .writeRequest(request, shardId, term, pending.firstLongKey(), voterTerms.applyAsLong(shardId));
+                    .writeRequest(request, shardId, term, requireNonNull(getOldest()).sequence, voterTerms.applyAsLong(shardId));
         }
 
         void onResponse(long responseTerm, long sequence, ShardResult result) {
-            PendingRequest request = responseTerm == term ? pending.remove(sequence) : null;
+            PendingRequest request = responseTerm == term ? find(sequence) : null;
             if (request != null) {
                 lastContactNanos = loop.nowNanos();
                 knownIndex = Math.max(knownIndex, result.index());
-                request.complete(result);
+                remove(request);
+request.onResult(result);
             }
         }
 
         void onUnknownPlan(long sequence) {
-            PendingRequest request = pending.get(sequence);
+            PendingRequest request = find(sequence);
             if (request != null && leader != null) {
                 send(request, loop.nowNanos());
             }
@@ -192,7 +197,7 @@ final class RequestDispatcher {
                         writers.computeIfAbsent(sender, address -> new RequestBatchWriter(endpoint, address, clientId));
                 term = status.term();
                 lastContactNanos = now;
-                for (PendingRequest request : pending.values()) {
+                for (PendingRequest request : copyRequests()) {
                     if (resendsAll || request.sendCount == 0) {
                         send(request, now);
                     }
@@ -200,13 +205,13 @@ final class RequestDispatcher {
             }
         }
 
-        void checkTimeouts() {
-            if (pending.isEmpty()) {
+        void checkTimeouts(long now) {
+            PendingRequest oldest = getOldest();
+if (oldest == null) {
                 return;
             }
             tickTask.schedule();
-            long now = loop.nowNanos();
-            long oldestAgeNanos = now - pending.get(pending.firstLongKey()).createdNanos;
+            long oldestAgeNanos = now - oldest.createdNanos;
             long silenceNanos = Math.min(oldestAgeNanos, now - lastContactNanos);
             if (silenceNanos > LEADER_TIMEOUT_NANOS) {
                 leader = null;
@@ -214,18 +219,20 @@ final class RequestDispatcher {
             if (leader == null || silenceNanos > PROBE_AFTER_NANOS) {
                 queryLeader(now);
             }
-            if (leader != null && oldestAgeNanos >= TICK_NANOS) {
+            if (hasCancellations && leader != null && oldestAgeNanos >= TICK_NANOS) {
                 sendCancellations(leader.destination);
             }
             if (oldestAgeNanos >= RETRANSMIT_NANOS) {
-                List.copyOf(pending.values()).forEach(request -> retransmitOrFail(request, now));
+                copyRequests().forEach(request -> retransmitOrFail(request, now));
             }
         }
 
         /** They are repeated, because one may be lost, or arrive before the evaluation starts. */
         private void sendCancellations(Address leaderAddress) {
-            for (PendingRequest request : pending.values()) {
+hasCancellations = false;
+            for (PendingRequest request : copyRequests()) {
                 if (request.isCancelled) {
+hasCancellations = true;
                     endpoint.send(leaderAddress, new ShardMessage.CancelRequest(shardId, clientId, request.sequence));
                 }
             }
@@ -234,8 +241,8 @@ final class RequestDispatcher {
         private void retransmitOrFail(PendingRequest request, long now) {
             if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS
                     || now - request.createdNanos > computeTimeoutNanos(request)) {
-                pending.remove(request.sequence);
-                request.complete(ShardResult.ofError(shardId, createUnavailableError(request)));
+                remove(request);
+request.onResult(ShardResult.ofError(shardId, createUnavailableError(request)));
             } else if (leader != null && now - request.retransmitNanos >= 0) {
                 send(request, now);
             }

@@ -43,10 +43,15 @@ public final class ShardClient {
     public LoopFuture<ShardResult> read(
             byte[] shardKey, List<? extends ShardStatement> statements, StatementOptions options) {
         LoopFuture<ShardResult> result = new LoopFuture<>();
-        PendingRequest.Execute request = new PendingRequest.Execute(result::complete);
-        result.setOperation(request);
+        PendingRequest.Execute request = new PendingRequest.Execute() {
+@Override
+void onResult(ShardResult value) {
+result.complete(value);
+}
+};
+result.setOperation(request::cancelEvaluation);
         request.shardKeys = List.of(shardKey);
-        request.statements.addAll(statements);
+        request.statements = List.copyOf(statements);
         request.setOptions(options);
         dispatcher.submit(shardOf(shardKey), request);
         return result;

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A transaction on one shard. Send one request at a time. After an error the failed statement is undone and the
+ * A transaction on one shard. Send one request at a time, and do not change its list of statements meanwhile.
+ *
+ * <p>After an error the failed statement is undone and the
  * transaction keeps its locks, so end it with {@link #rollback} or go on from a savepoint. If the leader has lost it
  * (failover, expired lease), every further request fails with 40001.
  */
-public final class ShardTransaction {
+public final class ShardTransaction extends PendingRequest.Execute {
     /** How long a leader holds a request that waits for a lock. A pending request makes it retain all later responses. */
     public static final long LOCK_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(400);
 
@@ -26,7 +28,6 @@ public final class ShardTransaction {
     }
 
     private final ShardClient client;
-    private final PendingRequest.Execute request = new PendingRequest.Execute(this::onResult);
     private final LockWaitListener waitListener;
     private List<LockId> blockers = List.of();
     private long blockersReceivedNanos;
@@ -46,9 +47,9 @@ public final class ShardTransaction {
 
     /** Reuses this object for a new transaction, as {@link ShardClient#begin} would return it. The previous one must have ended. */
     public void restart(List<byte[]> shardKeys) {
-        checkState(!request.isPending && !leased, "transaction %s is still open", request.transactionId);
-        request.transactionId = client.allocateTransactionId();
-        request.shardKeys = shardKeys;
+        checkState(list == null && !leased, "transaction %s is still open", transactionId);
+        transactionId = client.allocateTransactionId();
+        this.shardKeys = shardKeys;
         shardId = client.shardOf(shardKeys.getFirst());
         statementCount = 0;
         sent = false;
@@ -74,7 +75,7 @@ public final class ShardTransaction {
 
     /** See {@link Operation.AdoptSchema}. */
     public LoopFuture<ShardResult> adoptSchema(long catalogVersion, List<Operation.TableReplacement> replacements) {
-        return client.call(shardId, new Operation.AdoptSchema(request.transactionId, catalogVersion, replacements));
+        return client.call(shardId, new Operation.AdoptSchema(transactionId, catalogVersion, replacements));
     }
 
     /** Returns the number of statements in effect, which serves as a savepoint. */
@@ -94,7 +95,7 @@ public final class ShardTransaction {
 
     /** Returns the name under which this transaction appears among the blockers of others. */
     public LockId getLockId() {
-        return new LockId.Rows(client.getClientId(), request.transactionId);
+        return new LockId.Rows(client.getClientId(), transactionId);
     }
 
     /** Returns the transactions that the running request waits for. If the leader is silent, they may have lost their locks. */
@@ -107,10 +108,6 @@ public final class ShardTransaction {
         statementCount = Math.min(statementCount, keptStatementCount);
     }
 
-    /** Makes the running request fail with 57014 if it is evaluating costly expressions. */
-    public void cancelEvaluation() {
-        request.cancel();
-    }
 
     /** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
     public void rollback() {
@@ -121,7 +118,7 @@ public final class ShardTransaction {
     }
 
     private void sendRollback() {
-        client.submit(shardId, new Operation.Rollback(request.transactionId), _ -> {});
+        client.submit(shardId, new Operation.Rollback(transactionId), _ -> {});
     }
 
     private void submit(
@@ -129,31 +126,30 @@ public final class ShardTransaction {
             List<? extends ShardStatement> statements,
             StatementOptions options,
             Consumer<ShardResult> resultCallback) {
-        checkState(!finished, "transaction %s has finished", request.transactionId);
-        checkState(!request.isPending, "transaction %s has a request in flight", request.transactionId);
+        checkState(!finished, "transaction %s has finished", transactionId);
+        checkState(list == null, "transaction %s has a request in flight", transactionId);
         sent = true;
         callback = resultCallback;
-        request.mode = mode;
-        request.setOptions(options);
-        for (int index = 0; index < statements.size(); index++) {
-            request.statements.add(statements.get(index));
-        }
-        sendRequest();
+        this.mode = mode;
+        setOptions(options);
+        this.statements = statements;
+sendRequest();
     }
 
     private void sendRequest() {
-        request.keptStatementCount = lockAcquired ? statementCount : -1;
-        client.submit(shardId, request);
+        keptStatementCount = lockAcquired ? statementCount : -1;
+        client.submit(shardId, this);
     }
 
-    private void onResult(ShardResult result) {
+    @Override
+void onResult(ShardResult result) {
         if (result.blockers() != null && !finished && waitListener.onLockWait()) {
             blockers = result.blockers();
             blockersReceivedNanos = client.loop().nowNanos();
-            request.setOptions(request.getOptions().subtractLockWait(NANOSECONDS.toMillis(LOCK_POLL_INTERVAL_NANOS)));
+            setOptions(getOptions().subtractLockWait(NANOSECONDS.toMillis(LOCK_POLL_INTERVAL_NANOS)));
             sendRequest();
         } else {
-            request.statements.clear();
+            statements = List.of();
             recordResult(result);
             callback.accept(result);
         }
@@ -164,15 +160,15 @@ public final class ShardTransaction {
         statementCount += result.statements().size();
         // An error with a log index, such as a duplicate key, was derived from the locked rows.
         lockAcquired |= result.error() == null || (result.index() > 0 && !result.isStalePlan());
-        if (request.mode == Mode.COMMIT && result.error() == null) {
-            request.shardKeys = List.of();
+        if (mode == Mode.COMMIT && result.error() == null) {
+            shardKeys = List.of();
             finish();
         } else if (finished) {
             // The first rollback may have reached the leader before this request started the transaction.
             sendRollback();
         } else if (!leased) {
             leased = true;
-            client.leases().add(shardId, request.transactionId);
+            client.leases().add(shardId, transactionId);
         }
     }
 
@@ -180,7 +176,7 @@ public final class ShardTransaction {
         finished = true;
         if (leased) {
             leased = false;
-            client.leases().remove(shardId, request.transactionId);
+            client.leases().remove(shardId, transactionId);
         }
     }
 }
