@@ -1,5 +1,6 @@
 package io.lockstep.gateway.lane;
 
+import io.lockstep.runtime.async.CoalescingTask;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.runtime.EventLoop;
@@ -18,6 +19,7 @@ final class RateLimitedQueue {
     private final EventLoop loop;
     private final Runnable beforeRelease;
     private final LongConsumer onAcquired;
+private final CoalescingTask releaseTask;
 
     /** Bounded by the callers, each of which waits for its earlier requests. */
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -29,13 +31,14 @@ final class RateLimitedQueue {
 
     private long waitingUnits;
     private long refillNanos;
-    private boolean isTimerScheduled;
+    
 
     /** While there are waiters, {@code beforeRelease} runs regularly and may set the rate. */
     RateLimitedQueue(EventLoop loop, Runnable beforeRelease, LongConsumer onAcquired) {
         this.loop = loop;
         this.beforeRelease = beforeRelease;
         this.onAcquired = onAcquired;
+releaseTask = new CoalescingTask(task -> loop.schedule(Math.clamp(toNanos(-availableUnits), MIN_TIMER_NANOS, MAX_TIMER_NANOS), task), this::releaseWaiters);
         refillNanos = loop.nowNanos();
     }
 
@@ -73,10 +76,9 @@ final class RateLimitedQueue {
     }
 
     private void scheduleRelease() {
-        if (!isTimerScheduled && !waiters.isEmpty()) {
-            isTimerScheduled = true;
-            loop.schedule(Math.clamp(toNanos(-availableUnits), MIN_TIMER_NANOS, MAX_TIMER_NANOS), this::releaseWaiters);
-        }
+if (!waiters.isEmpty()) {
+releaseTask.schedule();
+}
     }
 
     private void releaseWaiters() {
@@ -88,7 +90,6 @@ final class RateLimitedQueue {
             acquire(waiter.units());
             waiter.completion().complete(null);
         }
-        isTimerScheduled = false;
         scheduleRelease();
     }
 

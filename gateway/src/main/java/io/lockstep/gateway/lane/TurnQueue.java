@@ -1,5 +1,6 @@
 package io.lockstep.gateway.lane;
 
+import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.async.LoopFuture;
 import java.util.ArrayDeque;
@@ -7,32 +8,28 @@ import java.util.Queue;
 
 /** Lets long reads take turns, one per loop iteration, so that many of them delay other work no more than one does. */
 public final class TurnQueue {
-    private final EventLoop loop;
+    private final CoalescingTask turnTask;
 
     /** At most one for each connection. */
     private final Queue<LoopFuture<Void>> waiters = new ArrayDeque<>();
 
-    private boolean isScheduled;
+    
 
     public TurnQueue(EventLoop loop) {
-        this.loop = loop;
+        this.turnTask = new CoalescingTask(loop::executeAtLowPriority, this::runTurn);
     }
 
     public LoopFuture<Void> awaitTurn() {
         LoopFuture<Void> turn = new LoopFuture<>();
         waiters.add(turn);
-        scheduleTurn();
+        turnTask.schedule();
         return turn;
     }
 
-    private void scheduleTurn() {
-        if (!isScheduled && !waiters.isEmpty()) {
-            isScheduled = true;
-            loop.executeAtLowPriority(() -> {
-                waiters.remove().complete(null);
-                isScheduled = false;
-                scheduleTurn();
-            });
-        }
+    private void runTurn() {
+waiters.remove().complete(null);
+if (!waiters.isEmpty()) {
+turnTask.schedule();
+}
     }
 }
