@@ -6,6 +6,7 @@ import io.lockstep.runtime.work.WorkMeter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,11 @@ public final class PackedRows {
             offsetsAndLengths.add(length);
         }
         return new LazyList<>(packed, offsetsAndLengths.toIntArray(), decoder);
+    }
+
+    /** Like {@link #decodeLazily}, for copies of the rows' bytes. */
+    public static List<byte[]> splitLazily(byte[] packed) {
+        return decodeLazily(packed, (bytes, offset, length) -> Arrays.copyOfRange(bytes, offset, offset + length));
     }
 
     public static void append(ByteWriter output, @Nullable Object[] row) {

@@ -1,9 +1,9 @@
 package io.lockstep.gateway.lane;
 
-import io.lockstep.runtime.async.CoalescingTask;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.runtime.async.LoopFuture;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
@@ -19,7 +19,7 @@ final class RateLimitedQueue {
     private final EventLoop loop;
     private final Runnable beforeRelease;
     private final LongConsumer onAcquired;
-private final CoalescingTask releaseTask;
+    private final CoalescingTask releaseTask;
 
     /** Bounded by the callers, each of which waits for its earlier requests. */
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -31,14 +31,15 @@ private final CoalescingTask releaseTask;
 
     private long waitingUnits;
     private long refillNanos;
-    
 
     /** While there are waiters, {@code beforeRelease} runs regularly and may set the rate. */
     RateLimitedQueue(EventLoop loop, Runnable beforeRelease, LongConsumer onAcquired) {
         this.loop = loop;
         this.beforeRelease = beforeRelease;
         this.onAcquired = onAcquired;
-releaseTask = new CoalescingTask(task -> loop.schedule(Math.clamp(toNanos(-availableUnits), MIN_TIMER_NANOS, MAX_TIMER_NANOS), task), this::releaseWaiters);
+        releaseTask = new CoalescingTask(
+                task -> loop.schedule(Math.clamp(toNanos(-availableUnits), MIN_TIMER_NANOS, MAX_TIMER_NANOS), task),
+                this::releaseWaiters);
         refillNanos = loop.nowNanos();
     }
 
@@ -76,9 +77,9 @@ releaseTask = new CoalescingTask(task -> loop.schedule(Math.clamp(toNanos(-avail
     }
 
     private void scheduleRelease() {
-if (!waiters.isEmpty()) {
-releaseTask.schedule();
-}
+        if (!waiters.isEmpty()) {
+            releaseTask.schedule();
+        }
     }
 
     private void releaseWaiters() {

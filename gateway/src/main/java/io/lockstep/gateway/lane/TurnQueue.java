@@ -1,7 +1,7 @@
 package io.lockstep.gateway.lane;
 
-import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.runtime.EventLoop;
+import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.runtime.async.LoopFuture;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -12,8 +12,6 @@ public final class TurnQueue {
 
     /** At most one for each connection. */
     private final Queue<LoopFuture<Void>> waiters = new ArrayDeque<>();
-
-    
 
     public TurnQueue(EventLoop loop) {
         this.turnTask = new CoalescingTask(loop::executeAtLowPriority, this::runTurn);
@@ -27,9 +25,9 @@ public final class TurnQueue {
     }
 
     private void runTurn() {
-waiters.remove().complete(null);
-if (!waiters.isEmpty()) {
-turnTask.schedule();
-}
+        waiters.remove().complete(null);
+        if (!waiters.isEmpty()) {
+            turnTask.schedule();
+        }
     }
 }

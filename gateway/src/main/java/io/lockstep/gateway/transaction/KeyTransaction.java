@@ -9,7 +9,6 @@ import io.lockstep.sql.SqlError;
 import io.lockstep.storage.ByteKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ final class KeyTransaction implements Consumer<ShardResult> {
     final ShardTransaction shardTransaction;
     final List<ShardCall> queuedCalls = new ArrayList<>(2);
     ByteKey shardKey;
-Phase phase = Phase.UNLOCKED;
+    Phase phase = Phase.UNLOCKED;
     MoveRole moveRole = MoveRole.NONE;
     boolean hasWrites;
 
@@ -60,7 +59,7 @@ Phase phase = Phase.UNLOCKED;
 
     /** Reuses this object for a later transaction. */
     void restart(ByteKey newShardKey) {
-shardKey = newShardKey;
+        shardKey = newShardKey;
         shardTransaction.restart(List.of(shardKey.bytes()));
         phase = Phase.UNLOCKED;
         moveRole = MoveRole.NONE;

@@ -1,7 +1,5 @@
 package io.lockstep.gateway.transaction;
 
-import java.util.Comparator;
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.lockstep.gateway.async.Futures;
@@ -15,8 +13,9 @@ import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ final class RequestRound implements ShardTransaction.LockWaitListener {
     private final Supplier<Cancellable> lockWaitReporter;
     private final Runnable cancellationListener = this::interruptRequests;
     private List<KeyTransaction> targets = List.of();
-private LoopFuture<Void> outcome = LoopFuture.DONE;
+    private LoopFuture<Void> outcome = LoopFuture.DONE;
     private boolean commits;
     private int maxPendingCount;
     private int pendingCount;
@@ -72,11 +71,11 @@ private LoopFuture<Void> outcome = LoopFuture.DONE;
         maxPendingCount = maxConcurrency;
         nextIndex = 0;
         targets = keys;
-barrierIndex = keys.size();
-if (commits && keys.size() > 1) {
-deferMoveSources();
-}
-LoopFuture<Void> result = new LoopFuture<>();
+        barrierIndex = keys.size();
+        if (commits && keys.size() > 1) {
+            deferMoveSources();
+        }
+        LoopFuture<Void> result = new LoopFuture<>();
         outcome = result;
         context.cancellation().addListener(cancellationListener);
         sendNextRequests();

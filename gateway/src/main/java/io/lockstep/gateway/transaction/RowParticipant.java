@@ -1,10 +1,8 @@
 package io.lockstep.gateway.transaction;
 
-import com.google.common.collect.Maps;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.lockstep.gateway.async.Futures;
 import io.lockstep.gateway.lane.WritePacer;
 import io.lockstep.gateway.transaction.KeyTransaction.MoveRole;
@@ -18,15 +16,15 @@ import io.lockstep.sql.SqlState;
 import io.lockstep.storage.ByteKey;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -43,7 +41,7 @@ public final class RowParticipant implements Participant {
     private static final int MAX_CONCURRENT_REQUESTS = 256;
     private static final int FULL_CALL_COUNT = 1024;
     private static final long FULL_BYTES = 1 << 20;
-private static final ByteKey NO_KEY = new ByteKey(new byte[0]);
+    private static final ByteKey NO_KEY = new ByteKey(new byte[0]);
 
     /** Up to this many keys are locked one after another, so that applications can avoid deadlocks by their order. */
     private static final int MAX_ORDERED_KEY_COUNT = 64;
@@ -61,8 +59,9 @@ private static final ByteKey NO_KEY = new ByteKey(new byte[0]);
 
     private final IntSet usedTableIds = new IntArraySet(4);
 
-/** An index of {@link #keys}, which a transaction with one key does not need. */
-private @Nullable Map<ByteKey, KeyTransaction> keysByValue;
+    /** An index of {@link #keys}, which a transaction with one key does not need. */
+    private @Nullable Map<ByteKey, KeyTransaction> keysByValue;
+
     private @Nullable KeyTransaction spareKey;
     private long additionCount;
     private int unsentCallCount;
@@ -130,8 +129,8 @@ private @Nullable Map<ByteKey, KeyTransaction> keysByValue;
             key = beginKeyTransaction(shardKey);
             keys.add(key);
             if (keysByValue != null) {
-keysByValue.put(shardKey, key);
-}
+                keysByValue.put(shardKey, key);
+            }
         }
         additionCount++;
         if (call != null) {
@@ -228,7 +227,10 @@ keysByValue.put(shardKey, key);
     /** Prepares a transaction that knows all its keys. Such transactions cannot deadlock among themselves. */
     LoopFuture<Void> prepareInKeyOrder() {
         locksInKeyOrder = true;
-        return runStatements(keys.stream().sorted(Comparator.comparing(key -> key.shardKey)).toList()).thenCompose(_ -> prepare());
+        return runStatements(keys.stream()
+                        .sorted(Comparator.comparing(key -> key.shardKey))
+                        .toList())
+                .thenCompose(_ -> prepare());
     }
 
     /** Returns whether a write has failed or not run, so that the client gets an error for it and not for its COMMIT. */
@@ -296,9 +298,9 @@ keysByValue.put(shardKey, key);
         }
         if (!keys.isEmpty()) {
             spareKey = keys.getFirst();
-spareKey.shardKey = NO_KEY;
-keys.clear();
-keysByValue = null;
+            spareKey.shardKey = NO_KEY;
+            keys.clear();
+            keysByValue = null;
         }
         usedTableIds.clear();
         additionCount = 0;

@@ -6,7 +6,6 @@ import io.lockstep.gateway.session.Session;
 import io.lockstep.gateway.session.Transaction;
 import io.lockstep.gateway.transaction.ShardCall;
 import io.lockstep.gateway.transaction.WriteOutcome;
-import io.lockstep.protocol.shard.StatementResult;
 import io.lockstep.runtime.async.LoopFuture;
 import io.lockstep.sql.catalog.Catalog;
 import io.lockstep.sql.catalog.Table;
@@ -17,7 +16,6 @@ import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.PackedRows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -69,25 +67,22 @@ final class ShardKeyUpdate {
         return session.coordinator()
                 .rows()
                 .flush()
-                .thenCompose(_ -> Futures.forEach(splitRows(deleteCall.getResult()), row -> {
-                    byte[] insertParameters = Bytes.concat(parameters, row);
-                    return insert.computeShardKey(session, insertParameters).thenCompose(destinationKey -> {
-                        insertCalls.add(insert.createCall(insertParameters));
-                        transaction.enqueue(destinationKey, insertCalls.getLast());
-                        session.coordinator().rows().recordRowMove(sourceKey, destinationKey);
-                        return session.coordinator().rows().isQueueFull()
-                                ? session.coordinator().rows().flush()
-                                : LoopFuture.DONE;
-                    });
-                }))
+                .thenCompose(_ -> Futures.forEach(
+                        PackedRows.splitLazily(deleteCall.getResult().packedRows()), row -> {
+                            byte[] insertParameters = Bytes.concat(parameters, row);
+                            return insert.computeShardKey(session, insertParameters)
+                                    .thenCompose(destinationKey -> {
+                                        insertCalls.add(insert.createCall(insertParameters));
+                                        transaction.enqueue(destinationKey, insertCalls.getLast());
+                                        session.coordinator().rows().recordRowMove(sourceKey, destinationKey);
+                                        return session.coordinator().rows().isQueueFull()
+                                                ? session.coordinator().rows().flush()
+                                                : LoopFuture.DONE;
+                                    });
+                        }))
                 // A constraint violation must fail the statement before any key commits.
                 .thenCompose(_ -> session.coordinator().rows().flush())
                 .thenApply(_ -> new CombinedOutcome(insertCalls, 0));
-    }
-
-    private static List<byte[]> splitRows(StatementResult result) {
-        return PackedRows.decodeLazily(
-                result.packedRows(), (bytes, offset, length) -> Arrays.copyOfRange(bytes, offset, offset + length));
     }
 
     private static PreparedWrite prepareWrite(Catalog catalog, WritePlan plan) {

@@ -1,13 +1,14 @@
 package io.lockstep.gateway.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lockstep.sql.expression.Expression;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.plan.WritePlan;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.RowCodec;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class UsedParametersTest {
     @Test
@@ -16,7 +17,8 @@ class UsedParametersTest {
 
         UsedParameters used = UsedParameters.findUsedParameters(plan, 5);
 
-        assertThat(RowCodec.decode(used.encodeValues(new Object[] {"a", "b", "c", "d", "e"}))).containsExactly("b", "d");
+        assertThat(RowCodec.decode(used.encodeValues(new Object[] {"a", "b", "c", "d", "e"})))
+                .containsExactly("b", "d");
         assertThat(used.renumberParameters(plan)).isEqualTo(createUpsert(2, 1, 0, 3));
     }
 

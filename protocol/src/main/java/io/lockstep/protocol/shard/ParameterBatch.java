@@ -3,8 +3,8 @@ package io.lockstep.protocol.shard;
 import com.google.common.collect.ImmutableSortedSet;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.storage.PackedRows;
 import io.lockstep.storage.RowCodec;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class ParameterBatch {
 
     private final ByteWriter rows = new ByteWriter(1024);
-    /** One key for each run of rows, so a key may recur. */
-    private final List<byte[]> shardKeys = new ArrayList<>();
+    /**
+     * The length-prefixed key of each run of rows, so a key may recur. Separate arrays would be scattered among those of
+     * the other shards, and each would cost a cache miss when the batch is sent.
+     */
+    private final ByteWriter shardKeys = new ByteWriter();
+
+    private int lastKeyOffset;
 
     private int rowCount;
 
@@ -26,7 +31,8 @@ public final class ParameterBatch {
     /** Adds the packed row in a range of {@code row}. */
     public void add(byte[] shardKey, byte[] row, int offset, int length) {
         if (!endsWithKey(shardKey)) {
-            shardKeys.add(shardKey);
+            shardKeys.writeLengthPrefixed(shardKey);
+            lastKeyOffset = shardKeys.size() - shardKey.length;
         }
         rows.writeLengthPrefixed(row, offset, length);
         rowCount++;
@@ -51,13 +57,14 @@ public final class ParameterBatch {
     private ParameterBatch copyRows(int startOffset, int endOffset, int copiedRowCount) {
         ParameterBatch copy = new ParameterBatch();
         copy.rows.writeBytes(rows.array(), startOffset, endOffset - startOffset);
-        copy.shardKeys.addAll(shardKeys);
+        copy.shardKeys.writeBytes(shardKeys.array(), 0, shardKeys.size());
+        copy.lastKeyOffset = lastKeyOffset;
         copy.rowCount = copiedRowCount;
         return copy;
     }
 
     public boolean endsWithKey(byte[] shardKey) {
-        return !shardKeys.isEmpty() && Arrays.equals(shardKey, shardKeys.getLast());
+        return Arrays.equals(shardKey, 0, shardKey.length, shardKeys.array(), lastKeyOffset, shardKeys.size());
     }
 
     public int sizeBytes() {
@@ -70,7 +77,8 @@ public final class ParameterBatch {
 
     /** Returns the distinct keys in ascending order. */
     public List<byte[]> listShardKeys() {
-        return ImmutableSortedSet.<byte[]>copyOf(Arrays::compareUnsigned, shardKeys)
+        return ImmutableSortedSet.<byte[]>copyOf(
+                        Arrays::compareUnsigned, PackedRows.splitLazily(shardKeys.toByteArray()))
                 .asList();
     }
 }

@@ -2,8 +2,6 @@ package io.lockstep.protocol.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lockstep.runtime.Cancellable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +10,12 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class PendingRequest {
     /** Becomes an {@link Operation.Execute} on the leader. */
     abstract static non-sealed class Execute extends PendingRequest {
-List<? extends ShardStatement> statements = List.of();
+        List<? extends ShardStatement> statements = List.of();
         Operation.Mode mode = Operation.Mode.READ;
         long transactionId;
         int keptStatementCount = -1;
         List<byte[]> shardKeys = List.of();
         private @Nullable StatementOptions options;
-
-        
 
         void setOptions(StatementOptions options) {
             this.options = options;
@@ -33,17 +29,17 @@ List<? extends ShardStatement> statements = List.of();
     /** An operation that runs no statement. */
     static final class Control extends PendingRequest {
         final Operation operation;
-private final Consumer<ShardResult> callback;
+        private final Consumer<ShardResult> callback;
 
         Control(Operation operation, Consumer<ShardResult> callback) {
             this.operation = operation;
-this.callback = callback;
-}
+            this.callback = callback;
+        }
 
-@Override
-void onResult(ShardResult result) {
-callback.accept(result);
-}
+        @Override
+        void onResult(ShardResult result) {
+            callback.accept(result);
+        }
     }
 
     long sequence;
@@ -54,11 +50,14 @@ callback.accept(result);
     boolean isCancelled;
 
     /** Null unless the request is pending. */
-    @Nullable PendingRequestList list;
+    @Nullable
+    PendingRequestList list;
 
-    @Nullable PendingRequest older;
+    @Nullable
+    PendingRequest older;
 
-    @Nullable PendingRequest newer;
+    @Nullable
+    PendingRequest newer;
 
     abstract void onResult(ShardResult result);
 

@@ -1,7 +1,7 @@
 package io.lockstep.protocol.shard;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +66,7 @@ class PendingRequestList {
     }
 
     final List<PendingRequest> copyRequests() {
-        return Stream.iterate(oldest, Objects::nonNull, request -> request.newer).toList();
+        return Stream.iterate(oldest, Objects::nonNull, request -> request.newer)
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package io.lockstep.protocol.shard;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,9 +16,7 @@ import io.lockstep.runtime.NodeRuntime;
 import io.lockstep.runtime.async.CoalescingTask;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlState;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +45,8 @@ final class RequestDispatcher {
     private final Endpoint endpoint;
     private final EventLoop loop;
     /** Indexed by shard id. */
-private final List<Route> routes = new ArrayList<>();
+    private final List<Route> routes = new ArrayList<>();
+
     private final Map<Address, RequestBatchWriter> writers = new HashMap<>();
     private final CoalescingTask tickTask;
     private long clientId;
@@ -58,8 +56,7 @@ private final List<Route> routes = new ArrayList<>();
         this.voterTerms = voterTerms;
         this.loop = runtime.loop(lane);
         this.endpoint = runtime.network().bindEphemeral(lane, this::onMessage);
-        this.tickTask = CoalescingTask.withDelay(
-                loop, TICK_NANOS, this::checkTimeouts);
+        this.tickTask = CoalescingTask.withDelay(loop, TICK_NANOS, this::checkTimeouts);
     }
 
     void submit(int shardId, Operation operation, Consumer<ShardResult> callback) {
@@ -72,10 +69,10 @@ private final List<Route> routes = new ArrayList<>();
             clientId = loop.random().nextLong();
         }
         while (routes.size() <= shardId) {
-routes.add(new Route(routes.size()));
-}
-routes.get(shardId).add(request);
-tickTask.schedule();
+            routes.add(new Route(routes.size()));
+        }
+        routes.get(shardId).add(request);
+        tickTask.schedule();
     }
 
     /** Returns the id that the requests carry. The first request assigns it. */
@@ -144,7 +141,9 @@ tickTask.schedule();
                 leader = null;
             }
             append(request);
-if (leader == null) { queryLeader(now); } else {
+            if (leader == null) {
+                queryLeader(now);
+            } else {
                 send(request, now);
             }
         }
@@ -162,7 +161,12 @@ if (leader == null) { queryLeader(now); } else {
             request.sendCount++;
             request.retransmitNanos = now + Math.min(RETRANSMIT_NANOS * request.sendCount, MAX_RETRANSMIT_NANOS);
             requireNonNull(leader)
-                    .writeRequest(request, shardId, term, requireNonNull(getOldest()).sequence, voterTerms.applyAsLong(shardId));
+                    .writeRequest(
+                            request,
+                            shardId,
+                            term,
+                            requireNonNull(getOldest()).sequence,
+                            voterTerms.applyAsLong(shardId));
         }
 
         void onResponse(long responseTerm, long sequence, ShardResult result) {
@@ -171,7 +175,7 @@ if (leader == null) { queryLeader(now); } else {
                 lastContactNanos = loop.nowNanos();
                 knownIndex = Math.max(knownIndex, result.index());
                 remove(request);
-request.onResult(result);
+                request.onResult(result);
             }
         }
 
@@ -207,7 +211,7 @@ request.onResult(result);
 
         void checkTimeouts(long now) {
             PendingRequest oldest = getOldest();
-if (oldest == null) {
+            if (oldest == null) {
                 return;
             }
             tickTask.schedule();
@@ -229,10 +233,10 @@ if (oldest == null) {
 
         /** They are repeated, because one may be lost, or arrive before the evaluation starts. */
         private void sendCancellations(Address leaderAddress) {
-hasCancellations = false;
+            hasCancellations = false;
             for (PendingRequest request : copyRequests()) {
                 if (request.isCancelled) {
-hasCancellations = true;
+                    hasCancellations = true;
                     endpoint.send(leaderAddress, new ShardMessage.CancelRequest(shardId, clientId, request.sequence));
                 }
             }
@@ -242,7 +246,7 @@ hasCancellations = true;
             if (Math.min(now - request.createdNanos, now - lastContactNanos) > UNAVAILABLE_AFTER_NANOS
                     || now - request.createdNanos > computeTimeoutNanos(request)) {
                 remove(request);
-request.onResult(ShardResult.ofError(shardId, createUnavailableError(request)));
+                request.onResult(ShardResult.ofError(shardId, createUnavailableError(request)));
             } else if (leader != null && now - request.retransmitNanos >= 0) {
                 send(request, now);
             }

@@ -44,12 +44,12 @@ public final class ShardClient {
             byte[] shardKey, List<? extends ShardStatement> statements, StatementOptions options) {
         LoopFuture<ShardResult> result = new LoopFuture<>();
         PendingRequest.Execute request = new PendingRequest.Execute() {
-@Override
-void onResult(ShardResult value) {
-result.complete(value);
-}
-};
-result.setOperation(request::cancelEvaluation);
+            @Override
+            void onResult(ShardResult value) {
+                result.complete(value);
+            }
+        };
+        result.setOperation(request::cancelEvaluation);
         request.shardKeys = List.of(shardKey);
         request.statements = List.copyOf(statements);
         request.setOptions(options);

@@ -108,7 +108,6 @@ public final class ShardTransaction extends PendingRequest.Execute {
         statementCount = Math.min(statementCount, keptStatementCount);
     }
 
-
     /** Releases the locks, unless the transaction has committed. A request that waits for a lock fails. */
     public void rollback() {
         if (sent && !finished) {
@@ -133,7 +132,7 @@ public final class ShardTransaction extends PendingRequest.Execute {
         this.mode = mode;
         setOptions(options);
         this.statements = statements;
-sendRequest();
+        sendRequest();
     }
 
     private void sendRequest() {
@@ -142,7 +141,7 @@ sendRequest();
     }
 
     @Override
-void onResult(ShardResult result) {
+    void onResult(ShardResult result) {
         if (result.blockers() != null && !finished && waitListener.onLockWait()) {
             blockers = result.blockers();
             blockersReceivedNanos = client.loop().nowNanos();

@@ -1,10 +1,11 @@
 package io.lockstep.protocol.shard;
 
-import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Random;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 class PendingRequestListTest {
     @Test
