@@ -162,6 +162,16 @@ class EntryBatchTest {
         assertThat(cluster.findReplica(2, 0).lastPosition()).isEqualTo(position);
     }
 
+    @Test
+    void followersApplyTheFirstEntryOfANewLeaderWithoutWaitingForATick() {
+        assertThat(cluster.findReplica(0, 0).transferLeadership(2)).isTrue();
+        cluster.simulation.runUntil(cluster.findReplica(2, 0)::isLeader, RaftCluster.TIMEOUT);
+        runForMillis(2);
+
+        assertThat(cluster.findReplica(0, 0).appliedPosition())
+                .isEqualTo(cluster.findReplica(2, 0).lastPosition());
+    }
+
     private static boolean hasAppendedEntries(Message message) {
         return message instanceof RaftBatch batch
                 && batch.messages().stream()

@@ -24,23 +24,27 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
- * Measures the CPU time and commit latency of three replicas of 64 groups, in one JVM over loopback sockets and real
- * fsyncs. Arguments: an empty data directory, the first of three ports, and the offered entries per second.
+ * Measures the CPU time and commit latency of three replicas of each group, in one JVM over loopback sockets and real
+ * fsyncs. Arguments: an empty data directory, the first of three ports, the offered entries per second, and the group
+ * count.
  */
 public final class ReplicationBenchmark {
     private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
-    private static final int GROUP_COUNT = 64;
+
     private static final int PAYLOAD_BYTES = 200;
     private static final Duration WARM_UP = Duration.ofSeconds(10);
     private static final Duration MEASUREMENT = Duration.ofSeconds(8);
 
+    private final int groupCount;
     private final LongAdder commitCount = new LongAdder();
     private final LongAdder latencyNanos = new LongAdder();
 
-    private ReplicationBenchmark() {}
+    private ReplicationBenchmark(int groupCount) {
+        this.groupCount = groupCount;
+    }
 
     public static void main(String[] arguments) throws Exception {
-        ReplicationBenchmark benchmark = new ReplicationBenchmark();
+        ReplicationBenchmark benchmark = new ReplicationBenchmark(Integer.parseInt(arguments[3]));
         List<SystemRuntime> runtimes = new ArrayList<>();
         for (int nodeId : NODE_IDS) {
             runtimes.add(benchmark.startNode(
@@ -85,7 +89,7 @@ public final class ReplicationBenchmark {
                 new Address(runtime.nodeId(), 0, 1),
                 ReplicationOptions.forMemoryBudget(128 << 20),
                 (_, _) -> 0);
-        List<ReplicatedGroup> groups = IntStream.range(0, GROUP_COUNT)
+        List<ReplicatedGroup> groups = IntStream.range(0, groupCount)
                 .mapToObj(groupId ->
                         host.addGroup(groupId, NODE_IDS, LogPosition.ZERO, new LatencyRecorder(host, groupId)))
                 .toList();
@@ -127,7 +131,7 @@ public final class ReplicationBenchmark {
             if (group.isLeader() && entry.isCommand()) {
                 commitCount.increment();
                 latencyNanos.add(
-                        System.nanoTime() - ByteBuffer.wrap(entry.toPayload()).getLong());
+                        System.nanoTime() - ByteBuffer.wrap(entry.array()).getLong(entry.offset()));
             }
         }
 
