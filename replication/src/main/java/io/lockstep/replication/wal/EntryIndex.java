@@ -6,7 +6,6 @@ import io.lockstep.replication.EntryView;
 import io.lockstep.replication.LogPosition;
 import io.lockstep.replication.Membership;
 import io.lockstep.replication.ReplicatedGroup;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,17 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The term, the membership and the location in the shared log of each retained entry of one group. */
 final class EntryIndex {
-    private static final int SEGMENT_ID = 0;
-    private static final int OFFSET = 1;
-    private static final int LENGTH = 2;
-    private static final int FIELD_COUNT = 3;
-    private static final int MIN_CAPACITY = 16;
-
+    private final EntryLocations locations = new EntryLocations();
     private final NavigableMap<Long, Long> termsByStartIndex = new TreeMap<>();
     private final NavigableMap<Long, Membership> membershipsByIndex = new TreeMap<>();
-    /** The fields of each entry after the base are adjacent, so that an append touches one cache line. */
-    private int[] fields = new int[0];
-
     private LogPosition base = LogPosition.ZERO;
     private long baseIndex;
     private long lastIndex;
@@ -65,12 +56,11 @@ final class EntryIndex {
     }
 
     long getLocation(long index) {
-        int offset = toOffset(index);
-        return WalFormat.toLocation(fields[offset + SEGMENT_ID], fields[offset + OFFSET]);
+        return locations.getLocation(index);
     }
 
     int getLength(long index) {
-        return fields[toOffset(index) + LENGTH];
+        return locations.getLength(index);
     }
 
     long findTermStart(long index) {
@@ -150,13 +140,7 @@ final class EntryIndex {
             membershipsByIndex.tailMap(index).clear();
             cacheLastElements();
         }
-        int offset = toOffset(index);
-        if (offset == fields.length) {
-            fields = Arrays.copyOf(fields, computeCapacity(index - baseIndex));
-        }
-        fields[offset + SEGMENT_ID] = WalFormat.getSegmentId(location);
-        fields[offset + OFFSET] = WalFormat.getOffset(location);
-        fields[offset + LENGTH] = length;
+        locations.put(index, location, length);
         lastIndex = index;
         if (entry.term() != lastTerm) {
             termsByStartIndex.put(index, entry.term());
@@ -170,14 +154,8 @@ final class EntryIndex {
 
     /** Drops the entries up to {@code newBase}, which may be beyond the last one. */
     void advanceBase(LogPosition newBase, @Nullable Membership membership) {
-        int offset = toOffset(Math.min(newBase.index(), lastIndex) + 1);
         lastIndex = Math.max(lastIndex, newBase.index());
-        int entryCount = (int) (lastIndex - newBase.index());
-        System.arraycopy(fields, offset, fields, 0, entryCount * FIELD_COUNT);
-        if (fields.length / 2 > computeCapacity(entryCount)) {
-            fields = Arrays.copyOf(fields, computeCapacity(entryCount));
-        }
-
+        locations.discardBefore(newBase.index() + 1);
         termsByStartIndex.headMap(newBase.index()).clear();
         membershipsByIndex.headMap(newBase.index()).clear();
         termsByStartIndex.put(newBase.index(), newBase.term());
@@ -195,15 +173,8 @@ final class EntryIndex {
         membershipsByIndex.clear();
         baseIndex = newBase.index();
         lastIndex = baseIndex;
+        locations.clear();
         advanceBase(newBase, membership);
-    }
-
-    private int toOffset(long index) {
-        return (int) (index - baseIndex - 1) * FIELD_COUNT;
-    }
-
-    private static int computeCapacity(long entryCount) {
-        return Math.toIntExact(Math.max(MIN_CAPACITY, entryCount + entryCount / 2) * FIELD_COUNT);
     }
 
     private void cacheLastElements() {
