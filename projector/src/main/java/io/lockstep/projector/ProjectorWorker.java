@@ -1,5 +1,7 @@
 package io.lockstep.projector;
 
+import io.lockstep.runtime.WriteStage;
+import io.lockstep.protocol.cluster.CutAgeTimer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -161,7 +163,8 @@ final class ProjectorWorker {
         RpcEndpoint rpc = RpcEndpoint.bindClient(runtime.network(), lane);
         var cache = new StateCache(store, resources.cacheBudget());
         var publisher = new StreamPublisher(rpc.endpoint());
-        var scheduler = new StageScheduler(loop, cluster, cache, publisher, resources.dirtyBudgetBytes());
+        var projectionTimer = new CutAgeTimer(WriteStage.PROJECTION, runtime.metrics(), loop, cluster);
+var scheduler = new StageScheduler(loop, cluster, cache, publisher, projectionTimer, resources.dirtyBudgetBytes());
         var writer = new StoreWriter(loop, store, failure -> {
             stopReplicas(failure);
             resources.onStoreFailure().accept(failure);

@@ -1,5 +1,6 @@
 package io.lockstep.projector.stage;
 
+import io.lockstep.protocol.cluster.CutAgeTimer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
@@ -40,6 +41,7 @@ public final class StageScheduler {
     private final ClusterView cluster;
     private final StateCache cache;
     private final StreamPublisher publisher;
+private final CutAgeTimer projectionTimer;
     private final long dirtyBudgetBytes;
     private final Set<Stage> stages = new LinkedHashSet<>();
     private final Set<Stage> activeStages = new LinkedHashSet<>();
@@ -59,11 +61,12 @@ public final class StageScheduler {
 
     /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. */
     public StageScheduler(
-            EventLoop loop, ClusterView cluster, StateCache cache, StreamPublisher publisher, long dirtyBudgetBytes) {
+            EventLoop loop, ClusterView cluster, StateCache cache, StreamPublisher publisher, CutAgeTimer projectionTimer, long dirtyBudgetBytes) {
         this.loop = loop;
         this.cluster = cluster;
         this.cache = cache;
         this.publisher = publisher;
+this.projectionTimer = projectionTimer;
         this.dirtyBudgetBytes = dirtyBudgetBytes;
         sendPacer = new SendPacer(loop.nowNanos());
     }
@@ -164,12 +167,9 @@ public final class StageScheduler {
         runnableGroups.forEach(IdleGroup::advance);
         List<Stage> runnableStages = List.copyOf(runsAll ? activeStages : wokenStages);
         wokenStages.clear();
-        for (Stage stage : runnableStages) {
-            if (!backloggedStages.contains(stage)) {
-                runSlice(stage);
-            }
-        }
-        finishRound(0);
+        long completedCut = 0;
+for (Stage stage : runnableStages) { if (!backloggedStages.contains(stage)) { runSlice(stage); completedCut = Math.max(completedCut, stage.completedCut()); } } finishRound(0);
+projectionTimer.advanceTo(completedCut);
     }
 
     private void runBackloggedStage(long dueNanos) {
