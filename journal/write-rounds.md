@@ -12,7 +12,7 @@ are only indications.
 
 ## Aligned rounds
 
-Peers now follow one logical clock (`RoundPacer`). Each sends its proposals, waits briefly for those of its peers, and
+Peers now follow one logical clock (`GroupCommitScheduler`). Each sends its proposals, waits briefly for those of its peers, and
 syncs once. The controller makes its cut at the start of a round, so the cut needs no fsync of its own. In simulation a
 node syncs once per round, and no entry takes more than 1.5 rounds (`ReplicationRoundTest`).
 

@@ -1,7 +1,5 @@
 package io.lockstep.projector;
 
-import io.lockstep.runtime.WriteStage;
-import io.lockstep.protocol.cluster.CutAgeTimer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,6 +16,7 @@ import io.lockstep.projector.state.StoreUpdate;
 import io.lockstep.projector.state.StoreWriter;
 import io.lockstep.protocol.Service;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.protocol.cluster.Dataflow;
 import io.lockstep.protocol.cluster.ReplicaAdmission;
 import io.lockstep.protocol.cluster.ReplicaFailures;
@@ -27,6 +26,7 @@ import io.lockstep.protocol.stream.StreamSubscriber;
 import io.lockstep.runtime.Address;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.NodeRuntime;
+import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.sql.SqlError;
 import io.lockstep.storage.ByteKey;
@@ -164,7 +164,8 @@ final class ProjectorWorker {
         var cache = new StateCache(store, resources.cacheBudget());
         var publisher = new StreamPublisher(rpc.endpoint());
         var projectionTimer = new CutAgeTimer(WriteStage.PROJECTION, runtime.metrics(), loop, cluster);
-var scheduler = new StageScheduler(loop, cluster, cache, publisher, projectionTimer, resources.dirtyBudgetBytes());
+        var scheduler =
+                new StageScheduler(loop, cluster, cache, publisher, projectionTimer, resources.dirtyBudgetBytes());
         var writer = new StoreWriter(loop, store, failure -> {
             stopReplicas(failure);
             resources.onStoreFailure().accept(failure);

@@ -30,7 +30,7 @@ public final class Draft {
     private final ReplicationHost replication;
     private final Consumer<ControllerEntry> log;
     private final Ledger ledger;
-    private final CutMaker cuts;
+    private final CutSequencer cuts;
     private final MetadataEditor metadata;
     private final Deque<List<Runnable>> callbacksByUncommittedEntry = new ArrayDeque<>();
     private final List<Ledger.Change> ledgerChanges = new ArrayList<>();
@@ -45,7 +45,7 @@ public final class Draft {
         this.loop = loop;
         this.log = log;
         this.ledger = new Ledger(committed.ledger().listAll());
-        this.cuts = new CutMaker(loop, committed.cuts().latestCut());
+        this.cuts = new CutSequencer(loop, committed.cuts().latestCut());
         this.metadata = new MetadataEditor(committed.metadata(), this::scheduleFlush);
     }
 

@@ -1,11 +1,11 @@
 package io.lockstep.projector.stage;
 
-import io.lockstep.protocol.cluster.CutAgeTimer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lockstep.projector.output.StreamPublisher;
 import io.lockstep.projector.state.StateCache;
 import io.lockstep.protocol.cluster.ClusterView;
+import io.lockstep.protocol.cluster.CutAgeTimer;
 import io.lockstep.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -41,7 +41,7 @@ public final class StageScheduler {
     private final ClusterView cluster;
     private final StateCache cache;
     private final StreamPublisher publisher;
-private final CutAgeTimer projectionTimer;
+    private final CutAgeTimer projectionTimer;
     private final long dirtyBudgetBytes;
     private final Set<Stage> stages = new LinkedHashSet<>();
     private final Set<Stage> activeStages = new LinkedHashSet<>();
@@ -61,12 +61,17 @@ private final CutAgeTimer projectionTimer;
 
     /** {@code dirtyBudgetBytes} bounds the unwritten state and output of all stages, including writes in flight. */
     public StageScheduler(
-            EventLoop loop, ClusterView cluster, StateCache cache, StreamPublisher publisher, CutAgeTimer projectionTimer, long dirtyBudgetBytes) {
+            EventLoop loop,
+            ClusterView cluster,
+            StateCache cache,
+            StreamPublisher publisher,
+            CutAgeTimer projectionTimer,
+            long dirtyBudgetBytes) {
         this.loop = loop;
         this.cluster = cluster;
         this.cache = cache;
         this.publisher = publisher;
-this.projectionTimer = projectionTimer;
+        this.projectionTimer = projectionTimer;
         this.dirtyBudgetBytes = dirtyBudgetBytes;
         sendPacer = new SendPacer(loop.nowNanos());
     }
@@ -168,8 +173,14 @@ this.projectionTimer = projectionTimer;
         List<Stage> runnableStages = List.copyOf(runsAll ? activeStages : wokenStages);
         wokenStages.clear();
         long completedCut = 0;
-for (Stage stage : runnableStages) { if (!backloggedStages.contains(stage)) { runSlice(stage); completedCut = Math.max(completedCut, stage.completedCut()); } } finishRound(0);
-projectionTimer.advanceTo(completedCut);
+        for (Stage stage : runnableStages) {
+            if (!backloggedStages.contains(stage)) {
+                runSlice(stage);
+                completedCut = Math.max(completedCut, stage.completedCut());
+            }
+        }
+        finishRound(0);
+        projectionTimer.advanceTo(completedCut);
     }
 
     private void runBackloggedStage(long dueNanos) {

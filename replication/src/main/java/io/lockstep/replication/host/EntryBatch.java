@@ -10,7 +10,7 @@ import io.lockstep.runtime.codec.ByteWriter;
  * The commands that the leaders of one host send to one peer in a round.
  *
  * @param sequence the position in the sender's {@link EntryBatcher}, which all these entries share
- * @param round the sender's {@link RoundPacer#round}
+ * @param round the sender's {@link GroupCommitScheduler#round}
  * @param entries for each: group id, term, index and payload length as varints, then the payload
  */
 public record EntryBatch(long sequence, long round, byte[] entries) implements BulkMessage {

@@ -24,6 +24,7 @@ final class EntryBatcher implements EntryChannel {
 
     private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
     private static final int MAX_BATCH_BYTES = 96 << 10;
+    private static final int MAX_IDLE_BUFFER_BYTES = 32 << 10;
     private static final int ACKNOWLEDGEMENT_TIMEOUT_TICKS = 10;
     private static final int MAX_SPARE_BATCH_COUNT = 4;
 
@@ -86,7 +87,7 @@ final class EntryBatcher implements EntryChannel {
         inFlightBytes += entries.size();
         unacknowledgedBatches.add(openBatch);
         outbox.sendEntries(peer, openBatch.sequence, entries);
-        entries.resetAndTrim(MAX_BATCH_BYTES);
+        entries.resetAndTrim(MAX_IDLE_BUFFER_BYTES);
         openBatch = spareBatches.isEmpty() ? new Batch() : spareBatches.remove();
     }
 

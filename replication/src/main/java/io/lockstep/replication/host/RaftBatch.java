@@ -7,6 +7,6 @@ import java.util.List;
 /**
  * Everything that the groups of one host send to one peer in one loop iteration.
  *
- * @param round the sender's {@link RoundPacer#round}
+ * @param round the sender's {@link GroupCommitScheduler#round}
  */
 public record RaftBatch(List<RaftMessage> messages, long round) implements BulkMessage {}

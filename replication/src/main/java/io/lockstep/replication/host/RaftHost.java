@@ -63,7 +63,7 @@ public final class RaftHost implements ReplicationHost {
     private final LoadMeter load = new LoadMeter();
     private final ProposalSampler sampler;
     private final EntryView proposalView = new EntryView();
-    private final RoundPacer pacer;
+    private final GroupCommitScheduler scheduler;
     private PacingPolicy pacingPolicy = PacingPolicy.forCluster(1, 1);
     private boolean passScheduled;
     private @Nullable Cancellable passTimer;
@@ -78,10 +78,10 @@ public final class RaftHost implements ReplicationHost {
         this.loop = runtime.loop(address.lane());
         this.options = options;
         this.wal = WriteAheadLog.open(runtime, address.lane(), options);
-        this.pacer = new RoundPacer(loop.nowNanos());
+        this.scheduler = new GroupCommitScheduler(loop.nowNanos());
         this.sampler = new ProposalSampler(loop, runtime.metrics());
         this.endpoint = runtime.network().bind(address, this::onMessage);
-        this.outbox = new Outbox(endpoint, peerLanes, pacer::round);
+        this.outbox = new Outbox(endpoint, peerLanes, scheduler::round);
     }
 
     /**
@@ -182,7 +182,7 @@ public final class RaftHost implements ReplicationHost {
 
     @Override
     public void scheduleBeforeRound(long delayNanos, Runnable task) {
-        long earliestDelayNanos = delayNanos - pacer.intervalNanos() / 2;
+        long earliestDelayNanos = delayNanos - scheduler.intervalNanos() / 2;
         if (earliestDelayNanos > 0) {
             loop.schedule(earliestDelayNanos, () -> runAtRoundStart(task));
         } else {
@@ -274,7 +274,7 @@ public final class RaftHost implements ReplicationHost {
             endpoint.send(sender, acknowledgement);
         } else {
             wal.runAfterNextSync(() -> endpoint.send(sender, acknowledgement));
-            pacer.recordEntries(sender, batch.round(), loop.nowNanos());
+            scheduler.recordEntries(sender, batch.round(), loop.nowNanos());
             schedulePass();
         }
     }
@@ -292,7 +292,7 @@ public final class RaftHost implements ReplicationHost {
             }
         }
         if (hasEntries) {
-            pacer.recordEntries(sender, batch.round(), loop.nowNanos());
+            scheduler.recordEntries(sender, batch.round(), loop.nowNanos());
         }
     }
 
@@ -310,7 +310,7 @@ public final class RaftHost implements ReplicationHost {
         wal.tick();
         outbox.tick();
         load.recordTick(wal.appendedEntryCount(), loop.cpuNanos());
-        pacer.setInterval(pacingPolicy.computeRoundIntervalNanos(load.entriesPerSecond(), load.utilization()));
+        scheduler.setInterval(pacingPolicy.computeRoundIntervalNanos(load.entriesPerSecond(), load.utilization()));
         schedulePass();
         loop.schedule(RaftTiming.TICK_NANOS, this::tick);
     }
@@ -324,8 +324,8 @@ public final class RaftHost implements ReplicationHost {
 
     private void runPass() {
         long nowNanos = loop.nowNanos();
-        if (needsRound() && pacer.computeRoundDelayNanos(nowNanos) == 0) {
-            pacer.startRound(nowNanos);
+        if (needsRound() && scheduler.computeRoundDelayNanos(nowNanos) == 0) {
+            scheduler.startRound(nowNanos);
             sampler.onRoundStarted(nowNanos);
             while (!roundStartTasks.isEmpty()) {
                 roundStartTasks.remove().run();
@@ -350,17 +350,17 @@ public final class RaftHost implements ReplicationHost {
 
     /** The end of a running fsync causes another pass. */
     private void syncIfDue(long nowNanos) {
-        if (pacer.isSyncPending()) {
-            long delayNanos = pacer.computeSyncDelayNanos(nowNanos);
+        if (scheduler.isSyncPending()) {
+            long delayNanos = scheduler.computeSyncDelayNanos(nowNanos);
             if (delayNanos > 0) {
                 schedulePassAt(nowNanos + delayNanos);
                 return;
             } else if (wal.flush()) {
-                pacer.recordSync(nowNanos);
+                scheduler.recordSync(nowNanos);
             }
         }
-        if (needsRound() && !pacer.isSyncPending()) {
-            schedulePassAt(nowNanos + pacer.computeRoundDelayNanos(nowNanos));
+        if (needsRound() && !scheduler.isSyncPending()) {
+            schedulePassAt(nowNanos + scheduler.computeRoundDelayNanos(nowNanos));
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.Set;
  * round at once. Each node sends its proposals, waits for those of its peers, and syncs all of them together, so an
  * entry waits for a round only at its leader. journal/write-rounds.md has the measurements.
  */
-final class RoundPacer {
+final class GroupCommitScheduler {
 
     /** Limits both the wait for a slow peer and the extra fsyncs that its entries then cause. */
     private static final int MAX_SYNCS_PER_ROUND = 3;
@@ -28,7 +28,7 @@ final class RoundPacer {
     private boolean peerStartedRound;
     private boolean syncPending;
 
-    RoundPacer(long nowNanos) {
+    GroupCommitScheduler(long nowNanos) {
         roundStartNanos = nowNanos;
         syncDeadlineNanos = nowNanos;
     }

@@ -9,7 +9,7 @@ import io.lockstep.runtime.EventLoop;
 import java.util.List;
 
 /** Accumulates the committed positions that shards report, and turns them into the next cut. */
-final class CutMaker {
+final class CutSequencer {
     private final EventLoop loop;
     private final long[] terms;
     private final long[] indexes;
@@ -20,7 +20,7 @@ final class CutMaker {
     private long viewLagNanos;
     private boolean uncoveredCommits;
 
-    CutMaker(EventLoop loop, Cut latestCut) {
+    CutSequencer(EventLoop loop, Cut latestCut) {
         this.loop = loop;
         this.latestCut = latestCut;
         this.terms = latestCut.terms().clone();
