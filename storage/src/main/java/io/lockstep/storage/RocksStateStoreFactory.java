@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStopStyle;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
@@ -31,7 +32,8 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private static final int MIN_BLOB_BYTES = 16 << 10;
     static final int MIN_WIDE_VALUE_BYTES = 256 << 10;
     private static final int BLOOM_BITS_PER_KEY = 10;
-    private static final int TARGET_SORTED_RUN_COUNT = 8;
+    private static final int TARGET_SORTED_RUN_COUNT = 10;
+private static final int BLOCK_BYTES = 8 << 10;
     /** A sorted batch skips fewer keys in a small memtable, which saves a third of its cost. */
     private static final int MEMTABLES_PER_FLUSH = 4;
 
@@ -44,8 +46,8 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     private final WriteBufferManager writeBuffers;
     private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal()
-            .setSizeRatio(20)
-            .setMinMergeWidth(3)
+            // Merging only runs of a similar size rewrites a row about once per fourfold growth of its run.
+.setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize).setSizeRatio(100).setMinMergeWidth(4)
             .setMaxSizeAmplificationPercent(150);
     private final Options options;
     private final Options blobOptions;
@@ -99,7 +101,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
 
     private BlockBasedTableConfig createTableConfig() {
         return new BlockBasedTableConfig()
-                .setBlockCache(cache)
+                .setBlockCache(cache).setBlockSize(BLOCK_BYTES)
                 .setFilterPolicy(bloomFilter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
