@@ -1,5 +1,6 @@
 package io.lockstep.storage;
 
+import io.lockstep.runtime.work.BackgroundScheduler;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -141,7 +142,8 @@ final class RocksIngestion {
             ByteBuffer buffer = arena.allocate(READ_BYTES).asByteBuffer();
             while (channel.read(buffer) > 0) {
                 buffer.clear();
-            }
+BackgroundScheduler.yieldIfDue();
+}
         } catch (IOException e) {
             throw new StorageException("cannot read " + file, false, e);
         }

@@ -1,5 +1,6 @@
 package io.lockstep.runtime.work;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -59,6 +60,20 @@ public final class BackgroundScheduler implements ThreadFactory {
         }
     }
 
+    /** Runs {@code work}, which does not wait between its slices while requests are about to wait for it. */
+    public static void runWithUrgency(BooleanSupplier isUrgent, Runnable work) {
+        if (!(Thread.currentThread() instanceof BackgroundThread thread)) {
+            work.run();
+            return;
+        }
+        thread.isUrgent = isUrgent;
+        try {
+            work.run();
+        } finally {
+            thread.isUrgent = () -> false;
+        }
+    }
+
     @Override
     public synchronized Thread newThread(Runnable task) {
         return new BackgroundThread(task, "background-" + threadCount++);
@@ -82,6 +97,7 @@ public final class BackgroundScheduler implements ThreadFactory {
     private final class BackgroundThread extends Thread {
         private long sliceStartNanos = System.nanoTime();
         private long chargedCpuNanos;
+private BooleanSupplier isUrgent = () -> false;
 
         BackgroundThread(Runnable task, String name) {
             super(task, name);
@@ -95,7 +111,7 @@ public final class BackgroundScheduler implements ThreadFactory {
                 return;
             }
             long cpuNanos = THREADS.getCurrentThreadCpuTime();
-            long delayNanos = chargeSlice(cpuNanos - chargedCpuNanos, nowNanos);
+            long delayNanos = isUrgent.getAsBoolean() ? 0 : chargeSlice(cpuNanos - chargedCpuNanos, nowNanos);
             chargedCpuNanos = cpuNanos;
             if (delayNanos > 0) {
                 LockSupport.parkNanos(delayNanos);

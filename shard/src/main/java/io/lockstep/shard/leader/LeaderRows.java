@@ -91,8 +91,7 @@ final class LeaderRows implements RowReader {
     public void scan(byte[] from, byte[] to, boolean reverse, Predicate<ScannedEntry> visitor) {
         budget.startRead();
         OverlayScan.run(OverlayScan.Base.of(store, true), listUnwrittenChanges(), from, to, reverse, entry -> {
-            budget.finishRead();
-            budget.startRead();
+            budget.continueRead();
             return visitor.test(entry);
         });
         budget.finishRead();

@@ -42,13 +42,14 @@ final class LockTable {
         return claim.onGranted == null;
     }
 
-    /** Returns whether no claim holds or awaits any lock under the shard key values of {@code claim}. */
-    boolean areKeysUnused(LockClaim claim) {
+    /** Returns whether no claim holds or awaits any lock under {@code shardKeys}. */
+boolean areKeysUnused(List<byte[]> shardKeys) {
         if (soleHolders.isEmpty() && queues.isEmpty()) {
             return true;
         }
-        for (ByteKey key : claim.keys) {
-            if (soleHolders.containsKey(key) || queues.containsKey(key)) {
+        for (byte[] shardKey : shardKeys) {
+ByteKey key = new ByteKey(shardKey);
+if (soleHolders.containsKey(key) || queues.containsKey(key)) {
                 return false;
             }
         }

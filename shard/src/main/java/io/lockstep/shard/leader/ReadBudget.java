@@ -32,6 +32,18 @@ final class ReadBudget {
     /** Throws {@link WouldBlockException} if the request must continue on another thread. */
     void startRead() {
         readStartNanos = loop.nowNanos();
+        checkBudget();
+    }
+
+    /** Finishes one step of a scan and starts the next. */
+    void continueRead() {
+        long previousStartNanos = readStartNanos;
+        readStartNanos = loop.nowNanos();
+        spentNanos += readStartNanos - previousStartNanos;
+        checkBudget();
+    }
+
+    private void checkBudget() {
         if (readStartNanos - periodStartNanos > PERIOD_NANOS) {
             // A slow read is paid off over later periods.
             spentNanos = Math.max(

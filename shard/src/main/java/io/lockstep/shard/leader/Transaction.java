@@ -1,5 +1,6 @@
 package io.lockstep.shard.leader;
 
+import static java.util.Objects.requireNonNull;
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.shard.execution.CompiledPlan;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The locks and the uncommitted changes of one transaction on a leader. */
 final class Transaction {
     final LockId.Rows id;
-    final LockClaim claim;
+    
 
     final WriteSet writeSet;
     /** The definitions under which the earlier requests ran. */
@@ -26,10 +27,10 @@ final class Transaction {
     @Nullable
     TransactionStep runningStep;
 
-    /** Whether the {@link TransactionManager} knows it. One that commits within its first task is never registered. */
-    boolean isRegistered;
+    /** Set when the {@link TransactionManager} registers it. One that commits within its first task is never registered. */
+@Nullable LockClaim claim;
 
-    /** Whether statements have run, so that the client could not simply repeat its request to another leader. */
+/** Whether statements have run, so that the client could not simply repeat its request to another leader. */
     boolean isInteractive;
 
     // Ticks, unlike a clock, do not count a pause of this process against the client.
@@ -39,13 +40,21 @@ final class Transaction {
     long startNanos;
     long reservedBytes;
 
-    Transaction(LockId.Rows id, List<byte[]> lockedKeys, WriteSet writeSet) {
+    Transaction(LockId.Rows id,  WriteSet writeSet) {
         this.id = id;
-        this.claim = new LockClaim(id, lockedKeys);
+        
         this.writeSet = writeSet;
     }
 
-    boolean isSchemaValidAt(long shardVersion, Catalog catalog) {
+    boolean isRegistered() {
+return claim != null;
+}
+
+LockClaim getClaim() {
+return requireNonNull(claim);
+}
+
+boolean isSchemaValidAt(long shardVersion, Catalog catalog) {
         for (PlanSchema schema : usedSchemas) {
             if (!schema.isValidAt(shardVersion, catalog)) {
                 return false;
@@ -72,7 +81,7 @@ final class Transaction {
             }
         }
         runningStep = null;
-        claim.onGranted = null;
+        getClaim().onGranted = null;
         isInteractive |= !plans.isEmpty();
         idleTickCount = 0;
         ticksSinceRenewal = 0;

@@ -60,7 +60,7 @@ final class TransactionManager {
 
     void execute(ActiveRequest request, Operation.Execute operation, List<CompiledPlan> plans) {
         if (operation.mode() == Mode.READ) {
-            Transaction transaction = new Transaction(READ_ID, List.of(), services.takeWriteSet());
+            Transaction transaction = new Transaction(READ_ID, services.takeWriteSet());
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
             return;
         }
@@ -70,10 +70,7 @@ final class TransactionManager {
         if (startsTransaction && deferredStarts != null) {
             deferredStarts.add(() -> execute(request, operation, plans));
         } else if (startsTransaction) {
-            transaction = new Transaction(id, operation.shardKeys(), services.takeWriteSet());
-            transaction.claim.sharedLocks =
-                    Objects.requireNonNullElse(operation.options().sharedLocks(), List.of());
-
+            transaction = new Transaction(id, services.takeWriteSet());
             new TransactionStep(stepContext, request, operation, plans, transaction).start();
         } else if (transaction == null || transaction.runningStep != null) {
             responder.accept(request, ShardResult.ofError(shardId, TRANSACTION_LOST));
@@ -149,10 +146,10 @@ final class TransactionManager {
                 continue;
             }
             if (++transaction.ticksSinceRenewal
-                    > (locks.isContended(transaction.claim) ? CONTENDED_LEASE_TICKS : LEASE_TICKS)) {
+                    > (locks.isContended(transaction.getClaim()) ? CONTENDED_LEASE_TICKS : LEASE_TICKS)) {
                 end(transaction);
             } else if (++transaction.idleTickCount > ABANDONED_WAIT_TICKS) {
-                locks.cancelWait(transaction.claim);
+                locks.cancelWait(transaction.getClaim());
             }
         }
         locks.onTick();
@@ -169,9 +166,10 @@ final class TransactionManager {
         end(transaction);
     }
 
-    void register(Transaction transaction) {
-        if (!transaction.isRegistered) {
-            transaction.isRegistered = true;
+    void register(Transaction transaction, Operation.Execute operation) {
+        if (!transaction.isRegistered()) {
+            transaction.claim = new LockClaim(transaction.id, operation.shardKeys());
+transaction.claim.sharedLocks = Objects.requireNonNullElse(operation.options().sharedLocks(), List.of());
             transaction.startNanos = services.loop.nowNanos();
             openTransactions.put(transaction.id, transaction);
         }
@@ -179,10 +177,10 @@ final class TransactionManager {
 
     void end(Transaction transaction) {
         transaction.runningStep = null;
-        if (transaction.isRegistered) {
+        if (transaction.isRegistered()) {
             openTransactions.remove(transaction.id);
             setReservedBytes(transaction, 0);
-            locks.release(transaction.claim);
+            locks.release(transaction.getClaim());
         }
     }
 

@@ -73,14 +73,14 @@ final class TransactionStep {
     void start() {
         transaction.runningStep = this;
         if (operation.mode() == Mode.READ
-                || (!transaction.isRegistered && context.locks.areKeysUnused(transaction.claim))) {
+                || (!transaction.isRegistered() && context.locks.areKeysUnused(operation.shardKeys()))) {
             runStatements();
             return;
         }
-        context.transactions.register(transaction);
-        if (context.locks.acquire(transaction.claim, listLockedTables(), this::runStatements)) {
+        context.transactions.register(transaction, operation);
+        if (context.locks.acquire(transaction.getClaim(), listLockedTables(), this::runStatements)) {
             runStatements();
-        } else if (context.locks.countCompetingWaiters(transaction.claim) > MAX_LOCK_WAITERS) {
+        } else if (context.locks.countCompetingWaiters(transaction.getClaim()) > MAX_LOCK_WAITERS) {
             context.services.overloadCounter.increment();
             failLockWait(TOO_MANY_LOCK_WAITERS);
         } else {
@@ -101,10 +101,10 @@ final class TransactionStep {
 
     /** Must precede everything that lets another request run before this transaction has ended. */
     private void acquireDeferredLocks() {
-        if (operation.mode() != Mode.READ && !transaction.isRegistered) {
-            context.transactions.register(transaction);
+        if (operation.mode() != Mode.READ && !transaction.isRegistered()) {
+            context.transactions.register(transaction, operation);
             checkState(
-                    context.locks.acquire(transaction.claim, listLockedTables(), () -> {}),
+                    context.locks.acquire(transaction.getClaim(), listLockedTables(), () -> {}),
                     "the deferred locks of %s are not free",
                     transaction.id);
         }
@@ -115,14 +115,14 @@ final class TransactionStep {
         if (!isAborted()) {
             transaction.becomeIdle(List.of());
             respond(ShardResult.ofError(context.shardId, error));
-            context.locks.cancelWait(transaction.claim);
+            context.locks.cancelWait(transaction.getClaim());
         }
     }
 
     private void reportBlockers() {
         if (!isAborted()) {
             transaction.becomeIdle(List.of());
-            respond(ShardResult.ofLockWait(context.shardId, context.locks.listBlockers(transaction.claim)));
+            respond(ShardResult.ofLockWait(context.shardId, context.locks.listBlockers(transaction.getClaim())));
         }
     }
 
@@ -256,7 +256,7 @@ final class TransactionStep {
             // The new plans may need more tables, or wait for the session that changed the schema and needs these
             // locks.
             transaction.becomeIdle(List.of());
-            context.locks.retainTables(transaction.claim, transaction.usedTables);
+            context.locks.retainTables(transaction.getClaim(), transaction.usedTables);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.lockstep.shard.state;
 
+import io.lockstep.runtime.work.BackgroundScheduler;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.replication.EntryView;
@@ -50,6 +51,9 @@ public final class StateWriter {
     private long writingBytes;
     private @Nullable Cancellable writeTimer;
 
+/** Whether a snapshot waits for the running write, or the backlog is about to suspend the log. */
+private volatile boolean isUrgent;
+
     /** {@code onWritten} receives each state whose {@link AppliedState#writtenIndex} has advanced. */
     public StateWriter(EventLoop loop, ShardStore store, long maxBacklogBytes, Consumer<AppliedState> onWritten) {
         this.loop = loop;
@@ -79,7 +83,10 @@ public final class StateWriter {
             largeArrays.retain(entry.array());
             shard.retainedPayloads.add(entry.array());
         }
-        if (writeTimer == null) {
+        if (!isUrgent && dirtyBytes + writingBytes > maxBacklogBytes * 3 / 4) {
+isUrgent = true;
+}
+if (writeTimer == null) {
             writeTimer = loop.schedule(WRITE_DELAY_NANOS, this::writeDirtyShards);
         }
         writeIfFull();
@@ -88,6 +95,9 @@ public final class StateWriter {
     /** Passes a snapshot of the store in which {@code state} is at its current applied position. */
     public void openSnapshot(AppliedState state, Consumer<StateSnapshot> callback) {
         writeThrough(state, state.appliedIndex());
+if (writingBytes > 0) {
+isUrgent = true;
+}
         submit(store.data()::openSnapshot, callback);
     }
 
@@ -161,6 +171,9 @@ public final class StateWriter {
         writingBytes += byteCount;
         submit(() -> ingestDeltas(deltas), _ -> {
             writingBytes -= byteCount;
+if (writingBytes == 0) {
+isUrgent = false;
+}
             for (int index = 0; index < shards.size(); index++) {
                 DirtyShard shard = shards.get(index);
                 shard.state.markWritten(deltas.get(index));
@@ -172,7 +185,7 @@ public final class StateWriter {
     }
 
     private boolean ingestDeltas(List<AppliedState.Delta> deltas) {
-        store.data().ingest(output -> deltas.forEach(delta -> delta.writeTo(output)));
+        BackgroundScheduler.runWithUrgency(() -> isUrgent, () -> store.data().ingest(output -> deltas.forEach(delta -> delta.writeTo(output))));
         return true;
     }
 }
