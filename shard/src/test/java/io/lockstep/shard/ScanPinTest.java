@@ -9,6 +9,7 @@ import io.lockstep.protocol.shard.ShardResult;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.storage.KeyCodec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,22 @@ class ScanPinTest {
             pin.cancel();
         }
         assertThat(cluster.scan(heldCut, storageId)).hasSize(1);
+    }
+
+    @Test
+    void keepsPinsWhoseUnwrittenChangesTogetherExceedTheBudget() {
+        cluster.applyDdl("CREATE TABLE documents (id bigint PRIMARY KEY, version bigint, body text)");
+        cluster.commit(1, "INSERT INTO documents VALUES (1, 0, repeat('x', 100000))");
+        List<Cut> cuts = new ArrayList<>();
+        for (int version = 0; version < 40; version++) {
+            cuts.add(cluster.awaitCut());
+            cluster.scanner.pin(cuts.getLast());
+            cluster.commit(1, "UPDATE documents SET version = version + 1 WHERE id = 1");
+        }
+
+        assertThat(cuts)
+                .map(cut -> cluster.scan(cut, cluster.getStorageId("documents")).getFirst()[1])
+                .isEqualTo(LongStream.range(0, 40).boxed().toList());
     }
 
     private Cut insertAndAwaitCut(long id) {

@@ -142,8 +142,8 @@ final class RocksIngestion {
             ByteBuffer buffer = arena.allocate(READ_BYTES).asByteBuffer();
             while (channel.read(buffer) > 0) {
                 buffer.clear();
-BackgroundScheduler.yieldIfDue();
-}
+                BackgroundScheduler.yieldIfDue();
+            }
         } catch (IOException e) {
             throw new StorageException("cannot read " + file, false, e);
         }

@@ -33,7 +33,7 @@ public final class RocksStateStoreFactory implements StateStoreFactory, AutoClos
     static final int MIN_WIDE_VALUE_BYTES = 256 << 10;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int TARGET_SORTED_RUN_COUNT = 10;
-private static final int BLOCK_BYTES = 8 << 10;
+    private static final int BLOCK_BYTES = 8 << 10;
     /** A sorted batch skips fewer keys in a small memtable, which saves a third of its cost. */
     private static final int MEMTABLES_PER_FLUSH = 4;
 
@@ -47,7 +47,9 @@ private static final int BLOCK_BYTES = 8 << 10;
     private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final CompactionOptionsUniversal compaction = new CompactionOptionsUniversal()
             // Merging only runs of a similar size rewrites a row about once per fourfold growth of its run.
-.setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize).setSizeRatio(100).setMinMergeWidth(4)
+            .setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize)
+            .setSizeRatio(100)
+            .setMinMergeWidth(4)
             .setMaxSizeAmplificationPercent(150);
     private final Options options;
     private final Options blobOptions;
@@ -101,7 +103,8 @@ private static final int BLOCK_BYTES = 8 << 10;
 
     private BlockBasedTableConfig createTableConfig() {
         return new BlockBasedTableConfig()
-                .setBlockCache(cache).setBlockSize(BLOCK_BYTES)
+                .setBlockCache(cache)
+                .setBlockSize(BLOCK_BYTES)
                 .setFilterPolicy(bloomFilter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)

@@ -1,6 +1,5 @@
 package io.lockstep.runtime.work;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -97,7 +97,7 @@ public final class BackgroundScheduler implements ThreadFactory {
     private final class BackgroundThread extends Thread {
         private long sliceStartNanos = System.nanoTime();
         private long chargedCpuNanos;
-private BooleanSupplier isUrgent = () -> false;
+        private BooleanSupplier isUrgent = () -> false;
 
         BackgroundThread(Runnable task, String name) {
             super(task, name);

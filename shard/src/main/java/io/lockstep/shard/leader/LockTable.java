@@ -43,13 +43,13 @@ final class LockTable {
     }
 
     /** Returns whether no claim holds or awaits any lock under {@code shardKeys}. */
-boolean areKeysUnused(List<byte[]> shardKeys) {
+    boolean areKeysUnused(List<byte[]> shardKeys) {
         if (soleHolders.isEmpty() && queues.isEmpty()) {
             return true;
         }
         for (byte[] shardKey : shardKeys) {
-ByteKey key = new ByteKey(shardKey);
-if (soleHolders.containsKey(key) || queues.containsKey(key)) {
+            ByteKey key = new ByteKey(shardKey);
+            if (soleHolders.containsKey(key) || queues.containsKey(key)) {
                 return false;
             }
         }

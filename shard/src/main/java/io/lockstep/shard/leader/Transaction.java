@@ -1,6 +1,7 @@
 package io.lockstep.shard.leader;
 
 import static java.util.Objects.requireNonNull;
+
 import io.lockstep.protocol.cluster.LockId;
 import io.lockstep.protocol.shard.Operation;
 import io.lockstep.shard.execution.CompiledPlan;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** The locks and the uncommitted changes of one transaction on a leader. */
 final class Transaction {
     final LockId.Rows id;
-    
 
     final WriteSet writeSet;
     /** The definitions under which the earlier requests ran. */
@@ -28,9 +28,10 @@ final class Transaction {
     TransactionStep runningStep;
 
     /** Set when the {@link TransactionManager} registers it. One that commits within its first task is never registered. */
-@Nullable LockClaim claim;
+    @Nullable
+    LockClaim claim;
 
-/** Whether statements have run, so that the client could not simply repeat its request to another leader. */
+    /** Whether statements have run, so that the client could not simply repeat its request to another leader. */
     boolean isInteractive;
 
     // Ticks, unlike a clock, do not count a pause of this process against the client.
@@ -40,21 +41,21 @@ final class Transaction {
     long startNanos;
     long reservedBytes;
 
-    Transaction(LockId.Rows id,  WriteSet writeSet) {
+    Transaction(LockId.Rows id, WriteSet writeSet) {
         this.id = id;
-        
+
         this.writeSet = writeSet;
     }
 
     boolean isRegistered() {
-return claim != null;
-}
+        return claim != null;
+    }
 
-LockClaim getClaim() {
-return requireNonNull(claim);
-}
+    LockClaim getClaim() {
+        return requireNonNull(claim);
+    }
 
-boolean isSchemaValidAt(long shardVersion, Catalog catalog) {
+    boolean isSchemaValidAt(long shardVersion, Catalog catalog) {
         for (PlanSchema schema : usedSchemas) {
             if (!schema.isValidAt(shardVersion, catalog)) {
                 return false;

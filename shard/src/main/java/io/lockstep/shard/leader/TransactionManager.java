@@ -169,7 +169,8 @@ final class TransactionManager {
     void register(Transaction transaction, Operation.Execute operation) {
         if (!transaction.isRegistered()) {
             transaction.claim = new LockClaim(transaction.id, operation.shardKeys());
-transaction.claim.sharedLocks = Objects.requireNonNullElse(operation.options().sharedLocks(), List.of());
+            transaction.claim.sharedLocks =
+                    Objects.requireNonNullElse(operation.options().sharedLocks(), List.of());
             transaction.startNanos = services.loop.nowNanos();
             openTransactions.put(transaction.id, transaction);
         }

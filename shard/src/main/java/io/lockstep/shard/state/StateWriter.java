@@ -1,12 +1,12 @@
 package io.lockstep.shard.state;
 
-import io.lockstep.runtime.work.BackgroundScheduler;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lockstep.replication.EntryView;
 import io.lockstep.runtime.Cancellable;
 import io.lockstep.runtime.EventLoop;
 import io.lockstep.runtime.memory.LargeArrays;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import io.lockstep.storage.StateSnapshot;
 import io.lockstep.storage.StateStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -51,8 +51,8 @@ public final class StateWriter {
     private long writingBytes;
     private @Nullable Cancellable writeTimer;
 
-/** Whether a snapshot waits for the running write, or the backlog is about to suspend the log. */
-private volatile boolean isUrgent;
+    /** Whether a snapshot waits for the running write, or the backlog is about to suspend the log. */
+    private volatile boolean isUrgent;
 
     /** {@code onWritten} receives each state whose {@link AppliedState#writtenIndex} has advanced. */
     public StateWriter(EventLoop loop, ShardStore store, long maxBacklogBytes, Consumer<AppliedState> onWritten) {
@@ -84,9 +84,9 @@ private volatile boolean isUrgent;
             shard.retainedPayloads.add(entry.array());
         }
         if (!isUrgent && dirtyBytes + writingBytes > maxBacklogBytes * 3 / 4) {
-isUrgent = true;
-}
-if (writeTimer == null) {
+            isUrgent = true;
+        }
+        if (writeTimer == null) {
             writeTimer = loop.schedule(WRITE_DELAY_NANOS, this::writeDirtyShards);
         }
         writeIfFull();
@@ -95,9 +95,9 @@ if (writeTimer == null) {
     /** Passes a snapshot of the store in which {@code state} is at its current applied position. */
     public void openSnapshot(AppliedState state, Consumer<StateSnapshot> callback) {
         writeThrough(state, state.appliedIndex());
-if (writingBytes > 0) {
-isUrgent = true;
-}
+        if (writingBytes > 0) {
+            isUrgent = true;
+        }
         submit(store.data()::openSnapshot, callback);
     }
 
@@ -171,9 +171,9 @@ isUrgent = true;
         writingBytes += byteCount;
         submit(() -> ingestDeltas(deltas), _ -> {
             writingBytes -= byteCount;
-if (writingBytes == 0) {
-isUrgent = false;
-}
+            if (writingBytes == 0) {
+                isUrgent = false;
+            }
             for (int index = 0; index < shards.size(); index++) {
                 DirtyShard shard = shards.get(index);
                 shard.state.markWritten(deltas.get(index));
@@ -185,7 +185,8 @@ isUrgent = false;
     }
 
     private boolean ingestDeltas(List<AppliedState.Delta> deltas) {
-        BackgroundScheduler.runWithUrgency(() -> isUrgent, () -> store.data().ingest(output -> deltas.forEach(delta -> delta.writeTo(output))));
+        BackgroundScheduler.runWithUrgency(
+                () -> isUrgent, () -> store.data().ingest(output -> deltas.forEach(delta -> delta.writeTo(output))));
         return true;
     }
 }
