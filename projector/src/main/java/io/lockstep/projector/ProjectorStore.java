@@ -1,5 +1,6 @@
 package io.lockstep.projector;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.projector.stage.StageId;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
@@ -52,6 +53,11 @@ final class ProjectorStore implements StateStore {
     @Override
     public void scan(byte[] from, byte[] to, boolean reverse, EntryVisitor visitor) {
         getDelegate().scan(from, to, reverse, visitor);
+    }
+
+    @Override
+    public void put(byte[] key, ByteWriter value) {
+        getDelegate().put(key, value);
     }
 
     @Override

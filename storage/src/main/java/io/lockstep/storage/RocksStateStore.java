@@ -122,6 +122,14 @@ final class RocksStateStore implements StateStore {
     }
 
     @Override
+    public void put(byte[] key, ByteWriter value) {
+        runModification(() -> database.put(writeOptions, key, 0, key.length, value.array(), 0, value.size()));
+        if (value.size() >= SerializedBatch.MIN_FLUSHED_VALUE_BYTES) {
+            flush();
+        }
+    }
+
+    @Override
     public Batch newBatch() {
         return new SerializedBatch();
     }

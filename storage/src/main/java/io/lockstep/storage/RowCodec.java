@@ -119,8 +119,7 @@ public final class RowCodec {
             digitCount++;
         }
         int length = digitCount + (scale > 0 ? 1 : 0) + (unscaledValue < 0 ? 1 : 0);
-        output.writeByte(DECIMAL);
-        output.writeVarInt(length);
+        writeDecimalHeader(output, length);
         byte[] bytes = output.reserve(length);
         bytes[output.size()] = '-';
         output.setSize(output.size() + length);
@@ -132,6 +131,12 @@ public final class RowCodec {
             }
             bytes[--position] = (byte) ('0' + Math.abs(remaining % 10));
         }
+    }
+
+    /** Starts a decimal field, whose plain text of {@code length} bytes the caller appends. */
+    public static void writeDecimalHeader(ByteWriter output, int length) {
+        output.writeByte(DECIMAL);
+        output.writeVarInt(length);
     }
 
     /** Writes the {@code byteCount} least significant bytes of {@code value}, big-endian. */

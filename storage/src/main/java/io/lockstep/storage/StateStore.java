@@ -1,5 +1,6 @@
 package io.lockstep.storage;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,13 @@ public interface StateStore extends StateReader, AutoCloseable {
         });
         batch.write();
         flush();
+    }
+
+    /** Like a batch that puts only the content of {@code value}, but without a copy on the heap. */
+    default void put(byte[] key, ByteWriter value) {
+        Batch batch = newBatch();
+        batch.put(key, value.toByteArray());
+        batch.write();
     }
 
     StateSnapshot openSnapshot();

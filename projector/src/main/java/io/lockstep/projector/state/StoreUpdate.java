@@ -55,9 +55,7 @@ public final class StoreUpdate {
             BackgroundScheduler.yieldIfDue();
             buffer.reset();
             put.encoder().accept(buffer);
-            StateStore.Batch single = store.newBatch();
-            single.put(put.key(), buffer.array(), 0, buffer.size());
-            single.write();
+            store.put(put.key(), buffer);
             buffer.resetAndTrim(MAX_BUFFER_BYTES);
         }
         StateStore.Batch batch = store.newBatch();

@@ -1,5 +1,6 @@
 package io.lockstep.sql.type;
 
+import com.google.common.math.LongMath;
 import io.lockstep.sql.SqlException;
 import io.lockstep.sql.SqlState;
 import java.math.BigDecimal;
@@ -14,7 +15,7 @@ public final class Numerics {
 
     public static final int MAX_RESULT_SCALE = 1000;
     /** PostgreSQL stores a numeric in groups of this many decimal digits, which shows in result scales. */
-    static final int GROUP_DIGITS = 4;
+    public static final int GROUP_DIGITS = 4;
 
     private Numerics() {}
 
@@ -23,13 +24,23 @@ public final class Numerics {
         if (divisor.signum() == 0) {
             throw createDivisionByZeroError();
         }
-        int quotientWeight = getWeight(dividend) - getWeight(divisor);
-        if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
-            quotientWeight--;
-        }
-        int scale = Math.max(
-                MIN_SIGNIFICANT_DIGITS - quotientWeight * GROUP_DIGITS, Math.max(dividend.scale(), divisor.scale()));
-        return normalize(dividend.divide(divisor, Math.clamp(scale, 0, MAX_RESULT_SCALE), RoundingMode.HALF_UP));
+        int scale = selectQuotientScale(
+                getWeight(dividend) - getWeight(divisor),
+                getLeadingGroup(dividend) <= getLeadingGroup(divisor),
+                Math.max(dividend.scale(), divisor.scale()));
+        return normalize(dividend.divide(divisor, scale, RoundingMode.HALF_UP));
+    }
+
+    /** Returns the scale that {@link #divide} chooses for a positive {@code divisor}, from three facts of the dividend. */
+    public static int selectQuotientScale(int weight, int leadingGroup, int scale, long divisor) {
+        int divisorWeight = LongMath.log10(divisor, RoundingMode.FLOOR) / GROUP_DIGITS;
+        long divisorGroup = divisor / LongMath.pow(10, divisorWeight * GROUP_DIGITS);
+        return selectQuotientScale(weight - divisorWeight, leadingGroup <= divisorGroup, scale);
+    }
+
+    private static int selectQuotientScale(int weightDifference, boolean losesLeadingGroup, int operandScale) {
+        int quotientWeight = weightDifference - (losesLeadingGroup ? 1 : 0);
+        return Math.clamp(Math.max(MIN_SIGNIFICANT_DIGITS - quotientWeight * GROUP_DIGITS, operandScale), 0, MAX_RESULT_SCALE);
     }
 
     /** Returns the power of 10,000 of the leading digit group. */

@@ -130,7 +130,7 @@ public final class AggregateOperator extends Operator {
             keyVariants.select(group.key).add(keyVariant, weight);
             keyVariant.resetAndTrim();
         }
-        group.store();
+        context.countBytes(group.store());
     }
 
     /** Returns whether the output of the group differs from {@code previousRow}, in which case it emits a change. */

@@ -1,12 +1,17 @@
 package io.lockstep.projector.operator.aggregate;
 
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.sql.type.Numerics;
-import io.lockstep.storage.RowCodec;
-import java.math.BigDecimal;
-
 /** {@code avg}, as an exact numeric sum divided by a count. */
-record AverageAccumulator(SumAccumulator sum, CountAccumulator count) implements Accumulator {
+final class AverageAccumulator implements Accumulator {
+    private final Accumulator sum;
+    private final CountAccumulator count;
+    private final DecimalSum quotient = new DecimalSum();
+
+    AverageAccumulator(Accumulator sum, CountAccumulator count) {
+        this.sum = sum;
+        this.count = count;
+    }
+
     @Override
     public void add(Group group, byte[] row, int offset, long weight) {
         sum.add(group, row, offset, weight);
@@ -15,8 +20,13 @@ record AverageAccumulator(SumAccumulator sum, CountAccumulator count) implements
 
     @Override
     public void writeResult(Group group, ByteWriter output) {
-        long valueCount = count.getCount(group);
-        RowCodec.writeValue(
-                output, valueCount == 0 ? null : Numerics.divide(sum.getSum(group), BigDecimal.valueOf(valueCount)));
+        int offset = output.size();
+        sum.writeResult(group, output);
+        if (count.getCount(group) > 0) {
+            quotient.readField(output.array(), offset);
+            quotient.divideBy(count.getCount(group));
+            output.setSize(offset);
+            quotient.writeField(output);
+        }
     }
 }

@@ -1,23 +1,25 @@
 package io.lockstep.projector.operator.aggregate;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.math.LongMath;
-import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.storage.RowCodec;
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
-
-/** A mutable decimal that is read from and written to fields. It allocates nothing while its digits fit in a long. */
+import io.lockstep.storage.RowCodec;
+import io.lockstep.sql.type.Numerics;
+import com.google.common.primitives.Bytes;
+import io.lockstep.runtime.codec.ByteWriter;
+import java.util.Arrays;
+/**
+ * A mutable decimal with one digit per byte, as fields have it. Converting to and from {@link BigDecimal} would allocate for
+ * every row, and take more than linear time for a long value.
+ */
 final class DecimalSum {
-    /** A field of this length, with its sign and decimal point, always fits. */
-    private static final int MAX_COMPACT_LENGTH = 18;
+    private static final int FACTOR_DIGITS = 9;
+    private static final long FACTOR_BASE = 1_000_000_000;
 
-    private long unscaledValue;
+    /** The magnitude, least significant digit first. The last of the {@link #digitCount} is not zero. */
+    private byte[] digits = new byte[32];
+
+    private int digitCount;
     private int scale;
-
-    /** Replaces the other fields if it is not null. */
-    private @Nullable BigDecimal largeValue;
+    private boolean isNegative;
 
     /** Returns the number of fractional digits of the decimal field at {@code offset}. */
     static int readScale(byte[] row, int offset) {
@@ -31,9 +33,9 @@ final class DecimalSum {
     }
 
     void setZero() {
-        unscaledValue = 0;
+        digitCount = 0;
         scale = 0;
-        largeValue = null;
+        isNegative = false;
     }
 
     /** Reads null as zero. */
@@ -46,50 +48,130 @@ final class DecimalSum {
 
     /** Adds {@code weight} times the decimal field at {@code offset}. The scale becomes the larger of both. */
     void addField(byte[] row, int offset, long weight) {
-        int start = RowCodec.payloadOffset(row, offset);
-        int end = RowCodec.skipField(row, offset);
-        if (largeValue == null && end - start <= MAX_COMPACT_LENGTH) {
-            int fieldScale = readScale(row, offset);
-            int newScale = Math.max(scale, fieldScale);
-            long own = LongMath.saturatedMultiply(unscaledValue, LongMath.pow(10, newScale - scale));
-            long added = LongMath.saturatedMultiply(
-                    LongMath.saturatedMultiply(parseUnscaled(row, start, end), weight),
-                    LongMath.pow(10, newScale - fieldScale));
-            if (isFarFromOverflow(own) && isFarFromOverflow(added)) {
-                unscaledValue = own + added;
-                scale = newScale;
-                return;
-            }
+        int fieldScale = readScale(row, offset);
+        if (fieldScale > scale) {
+            truncateToScale(fieldScale);
         }
-        BigDecimal operand = (BigDecimal) requireNonNull(RowCodec.readValue(row, offset));
-        largeValue = toBigDecimal().add(operand.multiply(BigDecimal.valueOf(weight)));
+        addMultiple(row, offset, weight % FACTOR_BASE, scale - fieldScale);
+        if (weight / FACTOR_BASE != 0) {
+            addMultiple(row, offset, weight / FACTOR_BASE, scale - fieldScale + FACTOR_DIGITS);
+        }
     }
 
-    int scale() {
-        return largeValue != null ? largeValue.scale() : scale;
-    }
-
-    BigDecimal toBigDecimal() {
-        return largeValue != null ? largeValue : BigDecimal.valueOf(unscaledValue, scale);
+    /** Appends the value with {@code fieldScale} fractional digits. The further ones must be zeros. */
+    void writeField(ByteWriter output, int fieldScale) {
+        int highestIndex = Math.max(digitCount - 1, scale);
+        int lowestIndex = scale - fieldScale;
+        int length = highestIndex - lowestIndex + 1 + (fieldScale > 0 ? 1 : 0) + (isNegative ? 1 : 0);
+        RowCodec.writeDecimalHeader(output, length);
+        byte[] text = output.reserve(length);
+        int position = output.size();
+        output.setSize(position + length);
+        if (isNegative) {
+            text[position++] = '-';
+        }
+        for (int index = highestIndex; index >= lowestIndex; index--) {
+            if (index == scale - 1) {
+                text[position++] = '.';
+            }
+            text[position++] = (byte) ('0' + getDigit(index));
+        }
     }
 
     void writeField(ByteWriter output) {
-        if (largeValue != null) {
-            RowCodec.writeValue(output, largeValue);
-        } else {
-            RowCodec.writeDecimal(output, unscaledValue, scale);
+        writeField(output, scale);
+    }
+
+    /** Like {@link Numerics#divide}, by a positive {@code divisor}. */
+    void divideBy(long divisor) {
+        int weight = digitCount == 0 ? 0 : Math.floorDiv(digitCount - scale - 1, Numerics.GROUP_DIGITS);
+        int leadingGroup = 0;
+        for (int index = digitCount - 1; index >= scale + weight * Numerics.GROUP_DIGITS; index--) {
+            leadingGroup = leadingGroup * 10 + getDigit(index);
+        }
+        // One further digit decides the rounding.
+        truncateToScale(Numerics.selectQuotientScale(weight, leadingGroup, scale, divisor) + 1);
+        long remainder = 0;
+        for (int index = digitCount - 1; index >= 0; index--) {
+            remainder = Math.addExact(Math.multiplyExact(remainder, 10), digits[index]);
+            digits[index] = (byte) (remainder / divisor);
+            remainder %= divisor;
+        }
+        propagateCarry(0, 5);
+        truncateToScale(scale - 1);
+    }
+
+    /** Adds the field times {@code factor}, with its last digit at index {@code shift}. */
+    private void addMultiple(byte[] row, int offset, long factor, int shift) {
+        int start = RowCodec.payloadOffset(row, offset);
+        int end = RowCodec.skipField(row, offset);
+        long signedFactor = (row[start] == '-') == isNegative ? factor : -factor;
+        extendTo(shift + end - start);
+        int index = shift;
+        long carry = 0;
+        for (int position = end - 1; position >= start; position--) {
+            if (row[position] >= '0') {
+                carry = setDigit(index, carry + digits[index] + (row[position] - '0') * signedFactor);
+                index++;
+            }
+        }
+        propagateCarry(index, carry);
+    }
+
+    private void propagateCarry(int firstIndex, long firstCarry) {
+        long carry = firstCarry;
+        for (int index = firstIndex; carry != 0 && (carry != -1 || index < digitCount); index++) {
+            extendTo(index + 1);
+            carry = setDigit(index, carry + digits[index]);
+        }
+        if (carry == -1) {
+            // The digits are the ten's complement of a magnitude with the other sign.
+            isNegative = !isNegative;
+            carry = 0;
+            for (int index = 0; index < digitCount; index++) {
+                carry = setDigit(index, carry - digits[index]);
+            }
+            propagateCarry(digitCount, carry + 1);
+        }
+        removeLeadingZeros();
+    }
+
+    /** Stores the last digit of {@code value}, and returns the carry. */
+    private long setDigit(int index, long value) {
+        long carry = Math.floorDiv(value, 10);
+        digits[index] = (byte) (value - carry * 10);
+        return carry;
+    }
+
+    private int getDigit(int index) {
+        return index >= 0 && index < digitCount ? digits[index] : 0;
+    }
+
+    /** Appends zeros to the fraction, or drops digits of it. */
+    private void truncateToScale(int newScale) {
+        int addedCount = Math.max(newScale - scale, 0);
+        int droppedCount = Math.clamp(scale - newScale, 0, digitCount);
+        int keptCount = digitCount - droppedCount;
+        extendTo(digitCount + addedCount);
+        System.arraycopy(digits, droppedCount, digits, addedCount, keptCount);
+        Arrays.fill(digits, 0, addedCount, (byte) 0);
+        digitCount = keptCount + addedCount;
+        scale = newScale;
+        removeLeadingZeros();
+    }
+
+    private void extendTo(int minDigitCount) {
+        if (minDigitCount > digitCount) {
+            digits = Bytes.ensureCapacity(digits, minDigitCount, 2 * FACTOR_DIGITS);
+            Arrays.fill(digits, digitCount, minDigitCount, (byte) 0);
+            digitCount = minDigitCount;
         }
     }
 
-    private static boolean isFarFromOverflow(long value) {
-        return value > Long.MIN_VALUE / 2 && value < Long.MAX_VALUE / 2;
-    }
-
-    private static long parseUnscaled(byte[] row, int start, int end) {
-        long magnitude = 0;
-        for (int index = start; index < end; index++) {
-            magnitude = row[index] < '0' ? magnitude : magnitude * 10 + (row[index] - '0');
+    private void removeLeadingZeros() {
+        while (digitCount > 0 && digits[digitCount - 1] == 0) {
+            digitCount--;
         }
-        return row[start] == '-' ? -magnitude : magnitude;
+        isNegative &= digitCount > 0;
     }
 }

@@ -71,8 +71,8 @@ final class Group {
         }
     }
 
-    /** Writes the group that was loaded in this slice. */
-    void store() {
+    /** Writes the group that was loaded in this slice, and returns its size. */
+    int store() {
         encodedValue.writeBoolean(isChanged);
         encodedValue.writeVarLong(rowCount);
         for (long counter : counters) {
@@ -83,6 +83,7 @@ final class Group {
         }
         record.setValue(encodedValue);
         encodedValue.resetAndTrim();
+ return record.valueLength();
     }
 
     /** Clears the stored flag of the changed group that was loaded in this slice, or deletes it if it has no rows. */

@@ -43,7 +43,7 @@ final class GroupLayout {
                 : accumulator;
     }
 
-    private SumAccumulator createSum(AggregateCall call) {
+    private Accumulator createSum(AggregateCall call) {
         return call.arguments().getFirst().type().isInteger()
                 ? new IntegerSumAccumulator(this, !call.type().isInteger())
                 : new NumericSumAccumulator(this, state);

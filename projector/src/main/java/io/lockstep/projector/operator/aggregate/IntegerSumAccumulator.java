@@ -8,7 +8,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 
 /** {@code sum} of integers, in 128 bits so that it cannot overflow. */
-final class IntegerSumAccumulator implements SumAccumulator {
+final class IntegerSumAccumulator implements Accumulator {
     private final int countSlot;
     private final int lowSlot;
     private final int highSlot;
@@ -42,17 +42,8 @@ final class IntegerSumAccumulator implements SumAccumulator {
         } else if (group.counters[highSlot] == low >> 63) {
             RowCodec.writeDecimal(output, low, 0);
         } else {
-            RowCodec.writeValue(output, getSum(group));
+            byte[] sum = Bytes.concat(Longs.toByteArray(group.counters[highSlot]), Longs.toByteArray(low));
+            RowCodec.writeValue(output, new BigDecimal(new BigInteger(sum)));
         }
-    }
-
-    @Override
-    public BigDecimal getSum(Group group) {
-        long low = group.counters[lowSlot];
-        long high = group.counters[highSlot];
-        if (high == low >> 63) {
-            return BigDecimal.valueOf(low);
-        }
-        return new BigDecimal(new BigInteger(Bytes.concat(Longs.toByteArray(high), Longs.toByteArray(low))));
     }
 }

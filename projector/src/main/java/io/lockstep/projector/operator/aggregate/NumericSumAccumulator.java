@@ -7,14 +7,12 @@ import io.lockstep.projector.state.SortedMultiset;
 import io.lockstep.projector.state.StageState;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 
 /**
  * {@code sum} of numerics. As in PostgreSQL, its scale is the largest among the values, so it decreases when those are
  * retracted. One scale is counted in the group itself, because most columns have only one.
  */
-final class NumericSumAccumulator implements SumAccumulator {
+final class NumericSumAccumulator implements Accumulator {
     private final int sumSlot;
     private final int inlineScaleSlot;
     private final int inlineCountSlot;
@@ -53,16 +51,9 @@ final class NumericSumAccumulator implements SumAccumulator {
     public void writeResult(Group group, ByteWriter output) {
         if (hasNoValues(group)) {
             RowCodec.writeValue(output, null);
-        } else if (findLargestScale(group) == group.sums[sumSlot].scale()) {
-            group.sums[sumSlot].writeField(output);
         } else {
-            RowCodec.writeValue(output, getSum(group));
-        }
-    }
-
-    @Override
-    public BigDecimal getSum(Group group) {
-        return group.sums[sumSlot].toBigDecimal().setScale(findLargestScale(group), RoundingMode.UNNECESSARY);
+ group.sums[sumSlot].writeField(output, findLargestScale(group));
+ }
     }
 
     private int findLargestScale(Group group) {
