@@ -1,5 +1,6 @@
 package io.lockstep.storage;
 
+import io.lockstep.runtime.codec.ByteRanges;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.Objects;
@@ -13,10 +14,11 @@ public final class PackedRow {
     private static final byte[] NO_BYTES = new byte[0];
 
     private byte[] bytes = NO_BYTES;
-    /** The offset of each field, then the end of the row. */
+    /** The offset of each located field, then the end of the last. */
     private int[] offsets = new int[4];
 
-    private int fieldCount;
+    private int locatedCount;
+    private int end;
 
     public static PackedRow of(@Nullable Object... values) {
         return new PackedRow().wrap(RowCodec.encode(values));
@@ -27,27 +29,26 @@ public final class PackedRow {
     }
 
     public PackedRow wrap(byte[] array, int offset, int length) {
-        int end = offset + length;
-        int count = 0;
-        for (int field = offset; field < end; field = RowCodec.skipField(array, field)) {
-            if (count + 1 == offsets.length) {
-                offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-            }
-            offsets[count++] = field;
-        }
-        offsets[count] = end;
+        wrapLazily(array, offset, length).locateFields(Integer.MAX_VALUE);
+        return this;
+    }
+
+    /** Like {@link #wrap}, but locates a field only when it is first read. So threads must not share the row. */
+    public PackedRow wrapLazily(byte[] array, int offset, int length) {
         bytes = array;
-        fieldCount = count;
+        offsets[0] = offset;
+        end = offset + length;
+        locatedCount = 0;
         return this;
     }
 
     /** Wraps a row that may predate added columns. A short row is copied, and extended from {@code defaults}. */
     public PackedRow wrap(byte[] array, int offset, int length, PackedRow defaults) {
-        if (wrap(array, offset, length).fieldCount >= defaults.fieldCount) {
+        if (wrap(array, offset, length).locatedCount >= defaults.fieldCount()) {
             return this;
         }
-        int tailOffset = defaults.offsets[fieldCount];
-        int tailLength = defaults.offsets[defaults.fieldCount] - tailOffset;
+        int tailOffset = defaults.offsets[locatedCount];
+        int tailLength = defaults.end - tailOffset;
         byte[] extended = Arrays.copyOfRange(array, offset, offset + length + tailLength);
         System.arraycopy(defaults.bytes, tailOffset, extended, length, tailLength);
         return wrap(extended);
@@ -67,20 +68,25 @@ public final class PackedRow {
     }
 
     public int length() {
-        return offsets[fieldCount] - offsets[0];
+        return end - offsets[0];
     }
 
     public int fieldCount() {
-        return fieldCount;
+        locateFields(Integer.MAX_VALUE);
+        return locatedCount;
     }
 
     /** Returns the offset of a field's tag in {@link #array}. */
     public int getFieldOffset(int index) {
-        return offsets[Objects.checkIndex(index, fieldCount)];
+        if (index >= locatedCount) {
+ requireFields(index + 1);
+ }
+        return offsets[index];
     }
 
     public int getFieldLength(int index) {
-        return offsets[index + 1] - getFieldOffset(index);
+        int offset = getFieldOffset(index);
+        return offsets[index + 1] - offset;
     }
 
     public boolean isNull(int index) {
@@ -101,23 +107,46 @@ public final class PackedRow {
     }
 
     public void copyField(int index, ByteWriter output) {
-        output.writeBytes(bytes, getFieldOffset(index), getFieldLength(index));
+        copyFields(index, index + 1, output);
     }
 
     /** Appends the fields from {@code fromIndex} up to, but without, {@code toIndex}. */
     public void copyFields(int fromIndex, int toIndex, ByteWriter output) {
-        Objects.checkFromToIndex(fromIndex, toIndex, fieldCount);
-        output.writeBytes(bytes, offsets[fromIndex], offsets[toIndex] - offsets[fromIndex]);
+        if (toIndex > locatedCount) {
+ requireFields(toIndex);
+ }
+ Objects.checkIndex(fromIndex, toIndex + 1);
+        output.appendBytes(bytes, offsets[fromIndex], offsets[toIndex] - offsets[fromIndex]);
     }
+
+    public void copyAllFields(ByteWriter output) {
+ output.appendBytes(bytes, offset(), length());
+ }
 
     /** Returns whether two fields have the same bytes. The equal values 1.0 and 1.00 do not. */
     public boolean isFieldIdentical(int index, PackedRow other, int otherIndex) {
-        return Arrays.equals(
-                bytes,
-                getFieldOffset(index),
-                offsets[index + 1],
-                other.bytes,
-                other.getFieldOffset(otherIndex),
-                other.offsets[otherIndex + 1]);
+        return ByteRanges.areEqual(bytes, getFieldOffset(index), getFieldLength(index), other.bytes, other.getFieldOffset(otherIndex), other.getFieldLength(otherIndex));
+    }
+
+    private void requireFields(int count) {
+        locateFields(count);
+        Objects.checkIndex(count - 1, locatedCount);
+    }
+
+    /** Locates the first {@code count} fields, or all if there are fewer. It writes nothing once all are located. */
+    private void locateFields(int count) {
+        int located = locatedCount;
+        int field = offsets[located];
+        if (field >= end) {
+            return;
+        }
+        do {
+            field = RowCodec.skipField(bytes, field);
+            if (++located == offsets.length) {
+                offsets = Arrays.copyOf(offsets, 2 * located);
+            }
+            offsets[located] = field;
+        } while (field < end && located < count);
+        locatedCount = located;
     }
 }

@@ -1,5 +1,7 @@
 package io.lockstep.storage;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lockstep.runtime.codec.ByteWriter;
@@ -114,10 +116,8 @@ public final class RowCodec {
 
     /** Like {@link #writeValue} of {@code BigDecimal.valueOf(unscaledValue, scale)}, for a non-negative {@code scale}. */
     public static void writeDecimal(ByteWriter output, long unscaledValue, int scale) {
-        int digitCount = 0;
-        for (long remaining = unscaledValue; remaining != 0 || digitCount <= scale; remaining /= 10) {
-            digitCount++;
-        }
+        long magnitude = Math.abs(Math.max(unscaledValue, -Long.MAX_VALUE));
+        int digitCount = Math.max(LongMath.log10(magnitude | 1, RoundingMode.FLOOR), scale) + 1;
         int length = digitCount + (scale > 0 ? 1 : 0) + (unscaledValue < 0 ? 1 : 0);
         writeDecimalHeader(output, length);
         byte[] bytes = output.reserve(length);

@@ -1,5 +1,6 @@
 package io.lockstep.projector.input;
 
+import io.lockstep.storage.PackedRow;
 import io.lockstep.protocol.shard.RowChangeCursor;
 import java.util.Arrays;
 import java.util.Objects;
@@ -8,10 +9,16 @@ import java.util.Objects;
 final class ChangeList {
     static final ChangeList EMPTY = new ChangeList();
 
+    private static final int MAX_SHARED_IMAGE_COUNT = 1024;
+    private static final int IMAGE_BYTES = 128;
     private static final int POSITION_COUNT = 6;
 
     private byte[][] payloads = new byte[4][];
     private int[] positions = new int[payloads.length * POSITION_COUNT];
+
+    /** The cursors at the before and after images of the first changes. They are reused with the list. */
+    private PackedRow[] images = {};
+
     private int size;
 
     int size() {
@@ -19,7 +26,7 @@ final class ChangeList {
     }
 
     int getSizeBytes() {
-        return payloads.length * (Long.BYTES + POSITION_COUNT * Integer.BYTES);
+        return payloads.length * (Long.BYTES + POSITION_COUNT * Integer.BYTES) + images.length * IMAGE_BYTES;
     }
 
     void add(RowChangeCursor change) {
@@ -46,10 +53,25 @@ final class ChangeList {
         target.beforeLength = positions[start + 3];
         target.afterOffset = positions[start + 4];
         target.afterLength = positions[start + 5];
+        boolean isShared = 2 * index < MAX_SHARED_IMAGE_COUNT;
+        target.sharedBefore = isShared ? getImage(2 * index) : null;
+        target.sharedAfter = isShared ? getImage(2 * index + 1) : null;
+    }
+
+    private PackedRow getImage(int index) {
+        if (index >= images.length) {
+            PackedRow[] oldImages = images;
+            images = new PackedRow[2 * Integer.highestOneBit(index | 1)];
+            Arrays.setAll(images, i -> i < oldImages.length ? oldImages[i] : new PackedRow());
+        }
+        return images[index];
     }
 
     void clear() {
         Arrays.fill(payloads, 0, size, null);
+        for (int i = 0; i < Math.min(images.length, 2 * size); i++) {
+ images[i].clear();
+ }
         size = 0;
     }
 }

@@ -30,7 +30,7 @@ public final class ShardInputs {
     private static final int FULL_WINDOW_READER_COUNT = 4;
 
     private static final int MAX_FREE_LIST_COUNT = 16;
-    private static final int MAX_FREE_LIST_BYTES = 32 << 10;
+    private static final int MAX_FREE_LIST_BYTES = 256 << 10;
 
     private final NodeRuntime runtime;
     private final int lane;

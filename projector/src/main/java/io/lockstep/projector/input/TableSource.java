@@ -1,5 +1,6 @@
 package io.lockstep.projector.input;
 
+import org.jspecify.annotations.Nullable;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.runtime.codec.ByteReader;
@@ -21,11 +22,11 @@ final class TableSource extends Operator {
     private final TableChanges changes;
     private final MergedChanges mergedChanges;
     private final RowChange change = new RowChange();
-    private final PackedRow before = new PackedRow();
-    private final PackedRow after = new PackedRow();
+    private final PackedRow ownBefore = new PackedRow();
+    private final PackedRow ownAfter = new PackedRow();
     private ByteReader page = NO_PAGE;
     private boolean isMerging;
-    private boolean isInsertionPending;
+    private @Nullable PackedRow pendingInsertion;
 
     TableSource(
             StepContext context,
@@ -84,42 +85,48 @@ final class TableSource extends Operator {
             return result;
         }
         change.clear();
-        before.clear();
-        after.clear();
+        ownBefore.clear();
+        ownAfter.clear();
         return pause(result);
     }
 
     private PollResult pollChanges() {
-        if (isInsertionPending) {
-            isInsertionPending = false;
-            return emit(after, 1);
+        PackedRow inserted = pendingInsertion;
+        if (inserted != null) {
+            pendingInsertion = null;
+            return emit(inserted, 1);
         }
         while (isMerging ? !mergedChanges.isComplete() : changes.hasNext()) {
             if (context.shouldYield() || !(isMerging ? mergedChanges.poll(change) : changes.poll(change))) {
                 return isMerging && mergedChanges.isComplete() ? endStep() : PollResult.PENDING;
             }
-            boolean hasBefore = wrapImage(before, change.beforeOffset, change.beforeLength);
-            boolean hasAfter = wrapImage(after, change.afterOffset, change.afterLength);
-            if (hasAfter && !hasBefore) {
+            PackedRow before = wrapImage(change.sharedBefore, ownBefore, change.beforeOffset, change.beforeLength);
+            PackedRow after = wrapImage(change.sharedAfter, ownAfter, change.afterOffset, change.afterLength);
+            if (before == null && after != null) {
                 return emit(after, 1);
             }
-            if (hasBefore && (!hasAfter || changesUsedColumn())) {
-                isInsertionPending = hasAfter;
+            if (before != null && (after == null || differInUsedColumn(before, after))) {
+                pendingInsertion = after;
                 return emit(before, -1);
             }
         }
         return endStep();
     }
 
-    private boolean wrapImage(PackedRow image, int offset, int length) {
-        if (length != RowChange.ABSENT) {
-            context.countBytes(length);
-            image.wrap(change.bytes, offset, length, missingValues);
+    private @Nullable PackedRow wrapImage(@Nullable PackedRow sharedRow, PackedRow ownRow, int offset, int length) {
+        if (length == RowChange.ABSENT) {
+            return null;
         }
-        return length != RowChange.ABSENT;
+        context.countBytes(length);
+        if (sharedRow != null && sharedRow.length() != length) {
+            sharedRow.wrap(change.bytes, offset, length);
+        }
+        return sharedRow != null && sharedRow.fieldCount() >= missingValues.fieldCount()
+                ? sharedRow
+                : ownRow.wrap(change.bytes, offset, length, missingValues);
     }
 
-    private boolean changesUsedColumn() {
+    private boolean differInUsedColumn(PackedRow before, PackedRow after) {
         for (int column : usedColumns) {
             if (!before.isFieldIdentical(column, after, column)) {
                 return true;
@@ -151,6 +158,6 @@ final class TableSource extends Operator {
         }
         int length = page.readVarInt();
         context.countBytes(length);
-        return emit(after.wrap(page.array(), page.skip(length), length, missingValues), 1);
+        return emit(ownAfter.wrap(page.array(), page.skip(length), length, missingValues), 1);
     }
 }

@@ -50,7 +50,7 @@ public final class RecentChanges {
             compactEntries();
         }
         keyLengths[entryCount] = keyLength;
-        bytes.writeBytes(key, keyOffset, keyLength);
+        bytes.appendBytes(key, keyOffset, keyLength);
         return bytes;
     }
 

@@ -1,8 +1,8 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.runtime.codec.ByteRanges;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.PackedRow;
-import java.util.Arrays;
 
 /** A reusable buffer for a row that an operator builds or holds. */
 public final class RowBuffer {
@@ -24,11 +24,11 @@ public final class RowBuffer {
     }
 
     public PackedRow finishRow() {
-        return row.wrap(fields.array(), 0, fields.size());
+        return row.wrapLazily(fields.array(), 0, fields.size());
     }
 
     public PackedRow copyRow(PackedRow source) {
-        source.copyFields(0, source.fieldCount(), startRow());
+        source.copyAllFields(startRow());
         return finishRow();
     }
 
@@ -38,8 +38,7 @@ public final class RowBuffer {
 
     /** Returns whether this row has the same bytes as {@code other}. */
     public boolean isIdentical(PackedRow other) {
-        return Arrays.equals(
-                row.array(), 0, row.length(), other.array(), other.offset(), other.offset() + other.length());
+        return ByteRanges.areEqual(row.array(), 0, row.length(), other.array(), other.offset(), other.length());
     }
 
     /** Frees the capacity that a wide row needed. */

@@ -40,7 +40,7 @@ final class RowEvaluation<T> {
             isPending = finished == null;
             return finished == null ? null : finished.get();
         }
-        WorkMeter meter = WorkMeter.getCurrent();
+        WorkMeter meter = context.getWorkMeter();
         long previousLimit = meter.startBudget();
         try {
             return function.apply(row, scope);

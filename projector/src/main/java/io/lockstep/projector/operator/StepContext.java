@@ -1,5 +1,6 @@
 package io.lockstep.projector.operator;
 
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
@@ -10,6 +11,9 @@ import java.util.function.Supplier;
 public interface StepContext {
     /** Counts one unit of work, and returns true if the operator must return {@code PENDING} instead of doing it. */
     boolean shouldYield();
+
+    /** Returns the meter of the event loop. */
+    WorkMeter getWorkMeter();
 
     /** Returns whether this step produces the initial content. */
     boolean isInitialStep();

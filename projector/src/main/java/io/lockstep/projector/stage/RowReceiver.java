@@ -29,7 +29,7 @@ public final class RowReceiver extends ExchangeReceiver {
             context.emitError(ChangeFormat.ERROR_CODEC.decode(reader.copyValue()), reader.weight());
             return false;
         }
-        emit(row.wrap(reader.payload(), reader.valueOffset(), reader.valueLength()), reader.weight());
+        emit(row.wrapLazily(reader.payload(), reader.valueOffset(), reader.valueLength()), reader.weight());
         return true;
     }
 }

@@ -195,6 +195,11 @@ public final class Stage implements StepContext {
     }
 
     @Override
+    public WorkMeter getWorkMeter() {
+        return meter;
+    }
+
+    @Override
     public boolean isInitialStep() {
         return completedCut < startCut;
     }

@@ -43,7 +43,7 @@ public final class SortedMultiset {
     public SortedMultiset select(ByteWriter key) {
         nodes.shortenKey(key, 0);
         rootKey.reset();
-        rootKey.writeBytes(key.array(), 0, key.size());
+        rootKey.appendBytes(key.array(), 0, key.size());
         path.getFirst().record().invalidate();
         return this;
     }
@@ -129,7 +129,7 @@ public final class SortedMultiset {
         if (length == LongElements.REFERENCE_BYTES) {
             state.longElements().copyElement(leaf.bytes(), offset, output);
         } else {
-            output.writeBytes(leaf.bytes(), offset, length);
+            output.appendBytes(leaf.bytes(), offset, length);
         }
     }
 
@@ -234,7 +234,7 @@ public final class SortedMultiset {
             nodes.find(rootKey, cursor.record());
         } else {
             nodeKey.reset();
-            nodeKey.writeBytes(rootKey.array(), 0, rootKey.size());
+            nodeKey.appendBytes(rootKey.array(), 0, rootKey.size());
             nodeKey.writeLong(nodeId);
             nodes.shortenKey(nodeKey, 0);
             nodes.find(nodeKey, cursor.record());

@@ -39,7 +39,7 @@ public final class StateQueue {
                 storeTail();
             }
             int length = Math.min(element.size() - offset, CHUNK_BYTES - tail.size());
-            tail.writeBytes(element.array(), offset, length);
+            tail.appendBytes(element.array(), offset, length);
             offset += length;
         }
     }
@@ -53,7 +53,7 @@ public final class StateQueue {
         while (remainingBytes > 0) {
             fillHead();
             int length = Math.min(remainingBytes, head.size() - headOffset);
-            output.writeBytes(head.array(), headOffset, length);
+            output.appendBytes(head.array(), headOffset, length);
             headOffset += length;
             remainingBytes -= length;
         }
@@ -73,7 +73,7 @@ public final class StateQueue {
         headOffset = 0;
         if (firstChunkNumber < endChunkNumber) {
             findChunk(firstChunkNumber++);
-            head.writeBytes(chunk.bytes(), chunk.valueOffset(), chunk.valueLength());
+            head.appendBytes(chunk.bytes(), chunk.valueOffset(), chunk.valueLength());
             chunk.resize(0);
         } else {
             ByteWriter empty = head;

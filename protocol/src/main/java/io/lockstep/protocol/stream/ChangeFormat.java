@@ -38,8 +38,10 @@ public final class ChangeFormat {
     public static void writeChange(
             ByteWriter payload, int channel, byte[] key, int keyLength, byte[] value, int valueLength, long weight) {
         payload.writeVarInt(channel);
-        payload.writeLengthPrefixed(key, 0, keyLength);
-        payload.writeLengthPrefixed(value, 0, valueLength);
+        payload.writeVarInt(keyLength);
+ payload.appendBytes(key, 0, keyLength);
+ payload.writeVarInt(valueLength);
+ payload.appendBytes(value, 0, valueLength);
         payload.writeSignedVarLong(weight);
     }
 

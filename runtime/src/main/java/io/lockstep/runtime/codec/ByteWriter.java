@@ -178,6 +178,18 @@ public final class ByteWriter {
         size += length;
     }
 
+    /** Like {@link #writeBytes}, but faster for a few bytes, and it may overwrite the array beyond the new size. */
+    public void appendBytes(byte[] bytes, int offset, int length) {
+        byte[] target = array;
+        if (length > 2 * Long.BYTES || offset > bytes.length - 2 * Long.BYTES || size > target.length - 2 * Long.BYTES) {
+            writeBytes(bytes, offset, length);
+            return;
+        }
+        LONGS.set(target, size, (long) LONGS.get(bytes, offset));
+        LONGS.set(target, size + Long.BYTES, (long) LONGS.get(bytes, offset + Long.BYTES));
+        size += length;
+    }
+
     public void writeLengthPrefixed(byte[] bytes) {
         writeLengthPrefixed(bytes, 0, bytes.length);
     }

@@ -56,7 +56,7 @@ final class ChangedGroups {
             row.clear();
             return false;
         }
-        row.wrap(element.array(), 1, element.size() - 1);
+        row.wrapLazily(element.array(), 1, element.size() - 1);
         return true;
     }
 

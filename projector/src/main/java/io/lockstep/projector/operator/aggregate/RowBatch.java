@@ -57,14 +57,14 @@ final class RowBatch {
 
     /** Appends the key of the current row to {@code key}, and returns its hash. */
     long copyKey(ByteWriter key) {
-        key.writeBytes(bytes.array(), keyOffsets[index], rowOffsets[index] - keyOffsets[index]);
+        key.appendBytes(bytes.array(), keyOffsets[index], rowOffsets[index] - keyOffsets[index]);
         return hashes[index];
     }
 
     PackedRow getRow() {
         return lastRow != null && index == rowCount - 1
                 ? lastRow
-                : row.wrap(bytes.array(), rowOffsets[index], keyOffsets[index + 1] - rowOffsets[index]);
+                : row.wrapLazily(bytes.array(), rowOffsets[index], keyOffsets[index + 1] - rowOffsets[index]);
     }
 
     long getWeight() {
@@ -85,7 +85,7 @@ final class RowBatch {
         if (rowCount == MAX_ROW_COUNT || bytes.size() + added.length() > MAX_BYTES) {
             lastRow = added;
         } else {
-            added.copyFields(0, added.fieldCount(), bytes);
+            added.copyAllFields(bytes);
         }
         keyOffsets[rowCount] = bytes.size();
     }

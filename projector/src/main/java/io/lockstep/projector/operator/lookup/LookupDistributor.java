@@ -106,7 +106,7 @@ public final class LookupDistributor extends Operator {
             return;
         }
         ByteWriter value = heldChanges.add(change.key().array(), 0, change.key().size());
-        value.writeBytes(change.value().array(), 0, change.value().size());
+        value.appendBytes(change.value().array(), 0, change.value().size());
         value.writeBoolean(change.weight() > 0);
         heldChanges.finishEntry();
         while (heldChanges.getContentBytes() + heldChanges.size() * (CHANGE_OVERHEAD_BYTES - 1) > MAX_HELD_BYTES) {
@@ -120,8 +120,8 @@ public final class LookupDistributor extends Operator {
         int rowLength = heldChanges.valueLength() - 1;
         boolean isPresent = array[heldChanges.valueOffset() + rowLength] != 0;
         output.reset(EncodedChange.ALL_PARTITIONS, channels[lookupIndex], isPresent ? 1 : -1);
-        output.key().writeBytes(array, heldChanges.keyOffset(), heldChanges.keyLength());
-        output.value().writeBytes(array, heldChanges.valueOffset(), rowLength);
+        output.key().appendBytes(array, heldChanges.keyOffset(), heldChanges.keyLength());
+        output.value().appendBytes(array, heldChanges.valueOffset(), rowLength);
         applyChange(output);
         output.trim();
     }

@@ -33,7 +33,7 @@ final class ReferencedKey {
 
     void moveTo(ByteWriter key) {
         buffer.reset();
-        buffer.writeBytes(key.array(), 0, key.size());
+        buffer.appendBytes(key.array(), 0, key.size());
         keys.shortenKey(buffer, 0);
         keys.find(buffer, record);
     }
@@ -47,7 +47,7 @@ final class ReferencedKey {
         boolean isPresent = value.readBoolean();
         if (isPresent && output != null) {
             int length = value.readVarInt();
-            output.writeBytes(value.array(), value.position(), length);
+            output.appendBytes(value.array(), value.position(), length);
         }
         return isPresent;
     }
