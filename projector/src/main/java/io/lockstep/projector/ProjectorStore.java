@@ -1,7 +1,7 @@
 package io.lockstep.projector;
 
-import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.projector.stage.StageId;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.StateReader;

@@ -79,8 +79,8 @@ public final class PackedRow {
     /** Returns the offset of a field's tag in {@link #array}. */
     public int getFieldOffset(int index) {
         if (index >= locatedCount) {
- requireFields(index + 1);
- }
+            requireFields(index + 1);
+        }
         return offsets[index];
     }
 
@@ -113,19 +113,25 @@ public final class PackedRow {
     /** Appends the fields from {@code fromIndex} up to, but without, {@code toIndex}. */
     public void copyFields(int fromIndex, int toIndex, ByteWriter output) {
         if (toIndex > locatedCount) {
- requireFields(toIndex);
- }
- Objects.checkIndex(fromIndex, toIndex + 1);
+            requireFields(toIndex);
+        }
+        Objects.checkIndex(fromIndex, toIndex + 1);
         output.appendBytes(bytes, offsets[fromIndex], offsets[toIndex] - offsets[fromIndex]);
     }
 
     public void copyAllFields(ByteWriter output) {
- output.appendBytes(bytes, offset(), length());
- }
+        output.appendBytes(bytes, offset(), length());
+    }
 
     /** Returns whether two fields have the same bytes. The equal values 1.0 and 1.00 do not. */
     public boolean isFieldIdentical(int index, PackedRow other, int otherIndex) {
-        return ByteRanges.areEqual(bytes, getFieldOffset(index), getFieldLength(index), other.bytes, other.getFieldOffset(otherIndex), other.getFieldLength(otherIndex));
+        return ByteRanges.areEqual(
+                bytes,
+                getFieldOffset(index),
+                getFieldLength(index),
+                other.bytes,
+                other.getFieldOffset(otherIndex),
+                other.getFieldLength(otherIndex));
     }
 
     private void requireFields(int count) {

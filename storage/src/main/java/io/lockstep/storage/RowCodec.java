@@ -1,13 +1,13 @@
 package io.lockstep.storage;
 
-import com.google.common.math.LongMath;
-import java.math.RoundingMode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.LongMath;
 import io.lockstep.runtime.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;

@@ -240,6 +240,7 @@ public final class DataflowCompiler {
     private StageOutput.Routing routeToViewStage() {
         return StageOutput.Routing.ofViewChanges(
                 IntStream.range(0, getViewStagePartitionCount()).toArray(),
+                viewPartitionCount,
                 viewPartition -> viewPartition % partitionCount);
     }
 
@@ -247,6 +248,7 @@ public final class DataflowCompiler {
         int[] viewPartitions = IntStream.range(0, viewPartitionCount)
                 .filter(viewPartition -> viewPartition % partitionCount == partition)
                 .toArray();
-        return StageOutput.Routing.ofViewChanges(viewPartitions, viewPartition -> viewPartition / partitionCount);
+        return StageOutput.Routing.ofViewChanges(
+                viewPartitions, viewPartitionCount, viewPartition -> viewPartition / partitionCount);
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * An operator tree whose stage is not finished yet. Columns that nothing uses keep their positions and hold null.
  *
  * @param partitionColumns the columns whose hash gives the partition of each row, or null if there are none such
- * @param selection each column as a field of the source's rows or as a null; itself null if those rows are the columns.
+ * @param selection each column as a field of the source's rows or as a constant; itself null if those rows are the columns.
  *     Filters and projections read through it, so selecting and reordering columns copies nothing
  */
 record Fragment(

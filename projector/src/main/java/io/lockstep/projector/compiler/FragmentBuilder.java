@@ -23,6 +23,7 @@ import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRow;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -75,7 +76,7 @@ final class FragmentBuilder {
         List<SqlType> types = expressions.stream().map(Expression::type).toList();
         List<Integer> partitionColumns = findPartitionColumns(input, expressions);
         List<Expression> bound = input.bindAllToSource(expressions);
-        if (bound.stream().allMatch(FragmentBuilder::isFieldOrNull)) {
+        if (bound.stream().allMatch(FragmentBuilder::isSelectable)) {
             return new Fragment(types, partitionColumns, bound, input.source());
         }
         Projection projection = Projection.compile(bound);
@@ -121,7 +122,7 @@ final class FragmentBuilder {
                 resources -> new AggregateOperator(
                         resources.context(),
                         resources.state(),
-                        rows.createOperator(resources),
+                        createAggregateInput(rows, keyCount, resources),
                         keyTypes,
                         calls,
                         ownsEmptyKey(resources)));
@@ -195,9 +196,10 @@ final class FragmentBuilder {
         return positions.contains(-1) ? null : positions;
     }
 
-    private static boolean isFieldOrNull(Expression expression) {
+    private static boolean isSelectable(Expression expression) {
         return expression instanceof Expression.Column
-                || (expression instanceof Expression.Literal literal && literal.value() == null);
+                || (expression instanceof Expression.Literal literal
+                        && (literal.value() == null || literal.equals(Expressions.TRUE)));
     }
 
     /** Prefers the keys by which one side is partitioned already, which saves its exchange. */
@@ -209,6 +211,25 @@ final class FragmentBuilder {
             }
         }
         return Plans.getOrdinals(sides.getFirst().keyColumns().size());
+    }
+
+    /** Reads through the selection of {@code rows}, unless a key is a constant. */
+    private static AggregateOperator.Input createAggregateInput(
+            Fragment rows, int keyCount, OperatorResources resources) {
+        List<Expression> selected = rows.bindAllToSource(rows.getColumns());
+        boolean readsSource = selected.subList(0, keyCount).stream().allMatch(Expression.Column.class::isInstance);
+        int[] fields = (readsSource ? selected : rows.getColumns())
+                .stream()
+                        .mapToInt(expression -> expression instanceof Expression.Column column
+                                ? column.index()
+                                : expression.equals(Expressions.TRUE)
+                                        ? AggregateOperator.Input.ALWAYS_TRUE
+                                        : AggregateOperator.Input.ALWAYS_NULL)
+                        .toArray();
+        return new AggregateOperator.Input(
+                readsSource ? rows.source().apply(resources) : rows.createOperator(resources),
+                Arrays.copyOf(fields, keyCount),
+                Arrays.copyOfRange(fields, keyCount, fields.length));
     }
 
     private static JoinOperator.Input createJoinInput(JoinSide side, Operator operator, boolean isPreserved) {

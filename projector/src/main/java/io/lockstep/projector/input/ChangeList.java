@@ -1,7 +1,7 @@
 package io.lockstep.projector.input;
 
-import io.lockstep.storage.PackedRow;
 import io.lockstep.protocol.shard.RowChangeCursor;
+import io.lockstep.storage.PackedRow;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -70,8 +70,8 @@ final class ChangeList {
     void clear() {
         Arrays.fill(payloads, 0, size, null);
         for (int i = 0; i < Math.min(images.length, 2 * size); i++) {
- images[i].clear();
- }
+            images[i].clear();
+        }
         size = 0;
     }
 }

@@ -1,7 +1,8 @@
 package io.lockstep.projector.input;
 
-import org.jspecify.annotations.Nullable;
 import io.lockstep.storage.PackedRow;
+import org.jspecify.annotations.Nullable;
+
 /** A reusable reference to one change of a table row, whose key and images lie in one array. */
 final class RowChange {
     /** The length of the image that an insertion or a deletion lacks. */
@@ -18,14 +19,16 @@ final class RowChange {
     int afterLength;
 
     /** Cursors that all readers of the change share, so that only the first locates its fields. They start empty. */
-    @Nullable PackedRow sharedBefore;
+    @Nullable
+    PackedRow sharedBefore;
 
-    @Nullable PackedRow sharedAfter;
+    @Nullable
+    PackedRow sharedAfter;
 
     /** Releases the array, which may be large. */
     void clear() {
         bytes = NO_BYTES;
- sharedBefore = null;
- sharedAfter = null;
+        sharedBefore = null;
+        sharedAfter = null;
     }
 }

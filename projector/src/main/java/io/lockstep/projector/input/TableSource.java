@@ -1,12 +1,12 @@
 package io.lockstep.projector.input;
 
-import org.jspecify.annotations.Nullable;
 import io.lockstep.projector.operator.Operator;
 import io.lockstep.projector.operator.StepContext;
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.sql.catalog.Table;
 import io.lockstep.storage.PackedRow;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of a table, as its stored rows, in place. An update that changes none of the used columns is skipped. */
 final class TableSource extends Operator {

@@ -42,21 +42,24 @@ public final class LookupEncoder extends Operator {
     public PollResult poll() {
         PollResult result;
         while ((result = input.poll()) == PollResult.CHANGE) {
-            if (!keyEncoder.hasNull(input.row())) {
-                encodeChange(input.row(), input.weight());
+            PackedRow row = input.row();
+            boolean isOverwritten = isOverwritten(row);
+            // A key that is too long has an error row to retract. A key is less than four times as long as its fields.
+            if ((!isOverwritten || row.length() > ChangeFormat.MAX_KEY_BYTES / 4) && !keyEncoder.hasNull(row)) {
+                encodeChange(row, input.weight(), isOverwritten);
             }
         }
         change.trim();
         return result;
     }
 
-    private void encodeChange(PackedRow row, long weight) {
+    private void encodeChange(PackedRow row, long weight, boolean isOverwritten) {
         context.countValue("a row of the view", row.length());
         change.reset(viewPartition.applyAsInt(row), channel, weight);
         keyEncoder.writeKey(change.key(), row);
         if (change.key().size() > ChangeFormat.MAX_KEY_BYTES) {
             context.emitLongKeyError(weight);
-        } else if (!isOverwritten(row)) {
+        } else if (!isOverwritten) {
             checkState(Math.abs(weight) == 1, "a row of the lookup on channel %s has weight %s", channel, weight);
             row.copyFields(keyCount, weight > 0 ? columnCount : keyCount, change.value());
             sink.accept(change);
@@ -74,6 +77,6 @@ public final class LookupEncoder extends Operator {
                 return false;
             }
         }
-        return change.viewPartition() == viewPartition.applyAsInt(replacement);
+        return viewPartition.applyAsInt(row) == viewPartition.applyAsInt(replacement);
     }
 }

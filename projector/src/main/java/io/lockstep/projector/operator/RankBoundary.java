@@ -27,7 +27,7 @@ final class RankBoundary {
     RankBoundary(StageState state, long rank, ObjIntConsumer<ByteWriter> prefixChanges) {
         this.rank = rank;
         this.prefixChanges = prefixChanges;
-        boundaries = state.createTable(0);
+        boundaries = state.createTable();
         record = state.createCursor();
     }
 

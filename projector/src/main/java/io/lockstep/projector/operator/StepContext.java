@@ -1,7 +1,7 @@
 package io.lockstep.projector.operator;
 
-import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.protocol.stream.ChangeFormat;
+import io.lockstep.runtime.work.WorkMeter;
 import io.lockstep.sql.SqlError;
 import io.lockstep.sql.SqlException;
 import java.util.function.Consumer;

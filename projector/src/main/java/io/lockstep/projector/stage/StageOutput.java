@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** Routes the changes of a stage to the output logs of its consumer partitions. */
 public final class StageOutput {
@@ -28,16 +29,20 @@ public final class StageOutput {
     public record Routing(
             int[] consumerPartitions,
             ToIntFunction<PackedRow> rowDestination,
-            IntUnaryOperator viewPartitionDestination,
+            int[] viewPartitionDestinations,
             int errorDestination) {
         public static Routing ofRows(
                 int[] consumerPartitions, ToIntFunction<PackedRow> destination, int errorDestination) {
-            return new Routing(consumerPartitions, destination, IntUnaryOperator.identity(), errorDestination);
+            return new Routing(consumerPartitions, destination, new int[0], errorDestination);
         }
 
-        public static Routing ofViewChanges(int[] consumerPartitions, IntUnaryOperator destination) {
+        public static Routing ofViewChanges(
+                int[] consumerPartitions, int viewPartitionCount, IntUnaryOperator destination) {
             return new Routing(
-                    consumerPartitions, _ -> EncodedChange.ALL_PARTITIONS, destination, EncodedChange.ALL_PARTITIONS);
+                    consumerPartitions,
+                    _ -> EncodedChange.ALL_PARTITIONS,
+                    IntStream.range(0, viewPartitionCount).map(destination).toArray(),
+                    EncodedChange.ALL_PARTITIONS);
         }
     }
 
@@ -95,9 +100,7 @@ public final class StageOutput {
         int partition = change.viewPartition();
         write(
                 change,
-                partition == EncodedChange.ALL_PARTITIONS
-                        ? partition
-                        : routing.viewPartitionDestination().applyAsInt(partition));
+                partition == EncodedChange.ALL_PARTITIONS ? partition : routing.viewPartitionDestinations()[partition]);
     }
 
     /** Ends the cuts up to {@code cut}. Only the first of them may have changes. */

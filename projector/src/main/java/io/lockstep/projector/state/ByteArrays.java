@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Accesses numbers in byte arrays, in native byte order: for memory only, never for the store. */
-final class ByteArrays {
+public final class ByteArrays {
     private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -28,11 +28,11 @@ final class ByteArrays {
         INTS.set(array, offset, value);
     }
 
-    static long getLong(byte[] array, int offset) {
+    public static long getLong(byte[] array, int offset) {
         return (long) LONGS.get(array, offset);
     }
 
-    static void setLong(byte[] array, int offset, long value) {
+    public static void setLong(byte[] array, int offset, long value) {
         LONGS.set(array, offset, value);
     }
 }

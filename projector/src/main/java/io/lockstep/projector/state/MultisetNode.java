@@ -222,7 +222,7 @@ final class MultisetNode {
         }
 
         @Override
-        public void encode(byte[] page, int valueOffset, ByteWriter output) {
+        public void encode(byte[] page, int valueOffset, int valueLength, ByteWriter output) {
             int size = ByteArrays.getChar(page, valueOffset + COUNT_OFFSET);
             output.writeByte(page[valueOffset + IS_LEAF_OFFSET]);
             output.writeVarLong(ByteArrays.getLong(page, valueOffset));

@@ -1,8 +1,8 @@
 package io.lockstep.projector.state;
 
-import io.lockstep.runtime.codec.ByteRanges;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.lockstep.runtime.codec.ByteRanges;
 
 /**
  * A hash table with linear probing, from keys to record addresses. A slot holds the low bits of the hash above the
@@ -33,8 +33,8 @@ final class RecordIndex {
             if ((address & ~ADDRESS_MASK) == 0) {
                 byte[] page = arena.getBytes(address);
                 int offset = RecordArena.getOffset(address);
-int length = RecordHeader.getKeyLength(page, offset);
- if (ByteRanges.areEqual(page, offset + RecordHeader.BYTES, length, key, keyOffset, keyLength)) {
+                int length = RecordHeader.getKeyLength(page, offset);
+                if (ByteRanges.areEqual(page, offset + RecordHeader.BYTES, length, key, keyOffset, keyLength)) {
                     return address;
                 }
             }

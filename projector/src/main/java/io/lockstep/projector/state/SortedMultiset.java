@@ -34,7 +34,7 @@ public final class SortedMultiset {
 
     public SortedMultiset(StageState state) {
         this.state = state;
-        nodes = state.createTable(MultisetNode.FORMAT);
+        nodes = state.createTable(0, MultisetNode.FORMAT);
         sibling = new MultisetNode(state);
         leaf = getCursor(0);
     }

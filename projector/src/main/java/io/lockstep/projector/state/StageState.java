@@ -45,16 +45,14 @@ public final class StageState {
         checkState(!hasInlineLongValues, "an earlier release built its state, which cannot hold long values");
     }
 
-    /**
-     * Creates the next table, whose new values have room for {@code initialCapacity} bytes. Tables are numbered in creation
-     * order, which is therefore part of the stored format.
-     */
-    public StateTable createTable(int initialCapacity) {
-        return addTable(nextTableNumber++, initialCapacity, null);
+    /** Creates the next table. Tables are numbered in creation order, which is therefore part of the stored format. */
+    public StateTable createTable() {
+        return addTable(nextTableNumber++, 0, null);
     }
 
-    StateTable createTable(ValueFormat format) {
-        return addTable(nextTableNumber++, 0, format);
+    /** Like {@link #createTable()}. A new value has room for {@code initialCapacity} bytes. */
+    public StateTable createTable(int initialCapacity, ValueFormat format) {
+        return addTable(nextTableNumber++, initialCapacity, format);
     }
 
     /** Creates a table that is empty between steps, and so has no effect on the stored format. */

@@ -1,6 +1,5 @@
 package io.lockstep.projector.state;
 
-import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 
 /**
@@ -8,14 +7,16 @@ import io.lockstep.runtime.codec.ByteWriter;
  * and spills to the store.
  */
 public final class StateQueue {
-    private static final int CHUNK_BYTES = 15 << 10;
+    private static final int CHUNK_BYTES = 12 << 10;
 
     private final StateTable chunks;
     private final StateRecord chunk;
     private final ByteWriter chunkKey = new ByteWriter();
     private ByteWriter head = new ByteWriter();
     private ByteWriter tail = new ByteWriter();
-    private int headOffset;
+    private int addedOffset;
+    private int removedOffset;
+    private int removedEndOffset;
     private long firstChunkNumber;
     private long endChunkNumber;
 
@@ -24,56 +25,50 @@ public final class StateQueue {
         chunk = state.createCursor();
     }
 
-    public boolean isEmpty() {
-        return headOffset == head.size() && firstChunkNumber == endChunkNumber && tail.size() == 0;
+    /** Returns the writer to which the caller appends the next element. {@link #finishElement} must follow. */
+    public ByteWriter startElement() {
+        tail.writeInt(0);
+        addedOffset = tail.size();
+        return tail;
     }
 
-    public void add(ByteWriter element) {
-        // A length never spans two chunks.
-        if (tail.size() + Integer.BYTES > CHUNK_BYTES) {
-            storeTail();
-        }
-        tail.writeInt(element.size());
-        for (int offset = 0; offset < element.size(); ) {
-            if (tail.size() == CHUNK_BYTES) {
-                storeTail();
-            }
-            int length = Math.min(element.size() - offset, CHUNK_BYTES - tail.size());
-            tail.appendBytes(element.array(), offset, length);
-            offset += length;
+    public void finishElement() {
+        ByteArrays.setInt(tail.array(), addedOffset - Integer.BYTES, tail.size() - addedOffset);
+        if (tail.size() >= CHUNK_BYTES) {
+            findChunk(endChunkNumber++);
+            chunk.setValue(tail);
+            tail.resetAndTrim();
         }
     }
 
-    /** Removes the first element, and appends it to {@code output}. */
-    public void removeFirst(ByteWriter output) {
-        fillHead();
-        int remainingBytes = new ByteReader(head.array(), headOffset, head.size() - headOffset).readInt();
-        headOffset += Integer.BYTES;
-        output.reserve(remainingBytes);
-        while (remainingBytes > 0) {
-            fillHead();
-            int length = Math.min(remainingBytes, head.size() - headOffset);
-            output.appendBytes(head.array(), headOffset, length);
-            headOffset += length;
-            remainingBytes -= length;
+    /** Removes the first element, which stays in {@link #array} until the next call. Returns false if there is none. */
+    public boolean removeFirst() {
+        if (removedEndOffset == head.size() && !refillHead()) {
+            return false;
         }
+        removedOffset = removedEndOffset + Integer.BYTES;
+        removedEndOffset = removedOffset + ByteArrays.getInt(head.array(), removedEndOffset);
+        return true;
     }
 
-    private void storeTail() {
-        findChunk(endChunkNumber++);
-        chunk.setValue(tail);
-        tail.reset();
+    public byte[] array() {
+        return head.array();
     }
 
-    private void fillHead() {
-        if (headOffset < head.size()) {
-            return;
-        }
-        head.reset();
-        headOffset = 0;
+    public int elementOffset() {
+        return removedOffset;
+    }
+
+    public int elementLength() {
+        return removedEndOffset - removedOffset;
+    }
+
+    private boolean refillHead() {
+        head.resetAndTrim();
+        removedEndOffset = 0;
         if (firstChunkNumber < endChunkNumber) {
             findChunk(firstChunkNumber++);
-            head.appendBytes(chunk.bytes(), chunk.valueOffset(), chunk.valueLength());
+            head.writeBytes(chunk.bytes(), chunk.valueOffset(), chunk.valueLength());
             chunk.resize(0);
         } else {
             ByteWriter empty = head;
@@ -82,6 +77,7 @@ public final class StateQueue {
             firstChunkNumber = 0;
             endChunkNumber = 0;
         }
+        return head.size() > 0;
     }
 
     private void findChunk(long number) {

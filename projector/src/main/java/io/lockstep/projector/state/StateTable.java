@@ -89,7 +89,11 @@ public final class StateTable {
         RecordArena arena = state.arena();
         for (int i = 0; i < count; i++) {
             if (scratch[i] != 0) {
-                scratch[i] = RecordHeader.getKeyLength(arena.getBytes(scratch[i]), RecordArena.getOffset(scratch[i]));
+                byte[] page = arena.getBytes(scratch[i]);
+                int offset = RecordArena.getOffset(scratch[i]);
+                // Most records span two cache lines.
+                scratch[i] =
+                        page[offset] ^ page[Math.min(offset + RecordHeader.BYTES + initialCapacity, page.length - 1)];
             }
         }
     }
@@ -121,7 +125,7 @@ public final class StateTable {
             batch.add(prefix, page, offset, page, valueOffset, valueLength);
         } else {
             ByteWriter stored = state.cache().resetBuffer();
-            format.encode(page, valueOffset, stored);
+            format.encode(page, valueOffset, valueLength, stored);
             batch.add(prefix, page, offset, stored.array(), 0, stored.size());
         }
     }

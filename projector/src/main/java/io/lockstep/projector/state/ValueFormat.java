@@ -4,8 +4,9 @@ import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 
 /** Converts the non-empty values of a {@link StateTable} whose form in memory differs from the stored one. */
-interface ValueFormat {
+public interface ValueFormat {
+    /** {@code output} is empty. */
     void decode(ByteReader stored, ByteWriter output);
 
-    void encode(byte[] page, int valueOffset, ByteWriter output);
+    void encode(byte[] page, int valueOffset, int valueLength, ByteWriter output);
 }

@@ -23,7 +23,7 @@ class StateTableTest {
     /** A count is stored as that many bytes, so that records grow, shrink and move. */
     private record Counters(StateTable table, StateRecord cursor) {
         Counters(StageState state) {
-            this(state.createTable(0), state.createCursor());
+            this(state.createTable(), state.createCursor());
         }
 
         int getCount(int key) {

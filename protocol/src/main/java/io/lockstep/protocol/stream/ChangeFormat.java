@@ -39,9 +39,9 @@ public final class ChangeFormat {
             ByteWriter payload, int channel, byte[] key, int keyLength, byte[] value, int valueLength, long weight) {
         payload.writeVarInt(channel);
         payload.writeVarInt(keyLength);
- payload.appendBytes(key, 0, keyLength);
- payload.writeVarInt(valueLength);
- payload.appendBytes(value, 0, valueLength);
+        payload.appendBytes(key, 0, keyLength);
+        payload.writeVarInt(valueLength);
+        payload.appendBytes(value, 0, valueLength);
         payload.writeSignedVarLong(weight);
     }
 

@@ -1,6 +1,7 @@
 package io.lockstep.runtime.codec;
 
 import java.util.Arrays;
+
 /** Compares ranges of arrays. Most keys and fields are so short that the JDK's vectorized loop would only be set up. */
 public final class ByteRanges {
     private ByteRanges() {}
@@ -10,10 +11,14 @@ public final class ByteRanges {
         if (firstLength != secondLength) {
             return false;
         }
-        if (firstLength <= Long.BYTES && firstOffset <= first.length - Long.BYTES && secondOffset <= second.length - Long.BYTES) {
-            long difference = (long) ByteWriter.LONGS.get(first, firstOffset) ^ (long) ByteWriter.LONGS.get(second, secondOffset);
+        if (firstLength <= Long.BYTES
+                && firstOffset <= first.length - Long.BYTES
+                && secondOffset <= second.length - Long.BYTES) {
+            long difference =
+                    (long) ByteWriter.LONGS.get(first, firstOffset) ^ (long) ByteWriter.LONGS.get(second, secondOffset);
             return Long.numberOfLeadingZeros(difference) >= firstLength * Byte.SIZE;
         }
-        return Arrays.equals(first, firstOffset, firstOffset + firstLength, second, secondOffset, secondOffset + secondLength);
+        return Arrays.equals(
+                first, firstOffset, firstOffset + firstLength, second, secondOffset, secondOffset + secondLength);
     }
 }

@@ -181,7 +181,9 @@ public final class ByteWriter {
     /** Like {@link #writeBytes}, but faster for a few bytes, and it may overwrite the array beyond the new size. */
     public void appendBytes(byte[] bytes, int offset, int length) {
         byte[] target = array;
-        if (length > 2 * Long.BYTES || offset > bytes.length - 2 * Long.BYTES || size > target.length - 2 * Long.BYTES) {
+        if (length > 2 * Long.BYTES
+                || offset > bytes.length - 2 * Long.BYTES
+                || size > target.length - 2 * Long.BYTES) {
             writeBytes(bytes, offset, length);
             return;
         }

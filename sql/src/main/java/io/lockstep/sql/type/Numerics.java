@@ -40,7 +40,8 @@ public final class Numerics {
 
     private static int selectQuotientScale(int weightDifference, boolean losesLeadingGroup, int operandScale) {
         int quotientWeight = weightDifference - (losesLeadingGroup ? 1 : 0);
-        return Math.clamp(Math.max(MIN_SIGNIFICANT_DIGITS - quotientWeight * GROUP_DIGITS, operandScale), 0, MAX_RESULT_SCALE);
+        return Math.clamp(
+                Math.max(MIN_SIGNIFICANT_DIGITS - quotientWeight * GROUP_DIGITS, operandScale), 0, MAX_RESULT_SCALE);
     }
 
     /** Returns the power of 10,000 of the leading digit group. */

@@ -17,12 +17,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups rows, and replaces the output row of each changed group once, at the end of the step. An input row holds the
- * group keys and then one argument per aggregate; a null argument is ignored.
+ * Groups rows, and replaces the output row of each changed group once, at the end of the step.
  */
 public final class AggregateOperator extends Operator {
+    /** The rows to group, and their fields that hold the keys and the argument of each aggregate. A null argument is ignored. */
+    public record Input(Operator operator, int[] keyFields, int[] argumentFields) {
+        public static final int ALWAYS_NULL = -1;
+
+        /** The argument of {@code count(*)}. */
+        public static final int ALWAYS_TRUE = -2;
+    }
+
     private final StepContext context;
-    private final Operator input;
     private final int keyCount;
     private final KeyEncoder keyEncoder;
     private final Accumulator[] accumulators;
@@ -43,12 +49,11 @@ public final class AggregateOperator extends Operator {
     public AggregateOperator(
             StepContext context,
             StageState state,
-            Operator input,
+            Input input,
             List<SqlType> keyTypes,
             List<AggregateCall> calls,
             boolean ownsEmptyKey) {
         this.context = context;
-        this.input = input;
         keyCount = keyTypes.size();
         keyEncoder = KeyEncoder.ofLeadingColumns(keyCount);
         GroupLayout layout = new GroupLayout(context, state);
@@ -56,7 +61,7 @@ public final class AggregateOperator extends Operator {
         group = layout.createGroup();
         changedGroups = new ChangedGroups(state);
         keyVariants = keyTypes.stream().allMatch(SqlType::hasUniqueRepresentation) ? null : new SortedMultiset(state);
-        batch = new RowBatch(keyEncoder, group.table());
+        batch = new RowBatch(context, input, group.table());
         needsInitialRow = keyTypes.isEmpty() && ownsEmptyKey && context.isInitialStep();
     }
 
@@ -87,13 +92,12 @@ public final class AggregateOperator extends Operator {
     private boolean accumulateInput() {
         if (needsInitialRow) {
             needsInitialRow = false;
-            PackedRow ignoredArguments = PackedRow.of(new Object[accumulators.length]);
-            loadGroupOf(ignoredArguments);
-            accumulateRow(ignoredArguments, 0);
+            moveToGroupOf(new PackedRow());
+            markChanged();
         }
         while (batch.hasRow() || !isInputComplete) {
             if (!batch.hasRow()) {
-                isInputComplete = batch.fillFrom(input) == PollResult.END;
+                isInputComplete = batch.fill() == PollResult.END;
                 if (!batch.hasRow()) {
                     return isInputComplete;
                 }
@@ -101,77 +105,90 @@ public final class AggregateOperator extends Operator {
                 return false;
             }
             group.key.reset();
-            group.load(batch.copyKey(group.key));
-            accumulateRow(batch.getRow(), batch.getWeight());
+            group.moveToKey(batch.copyKey(group.key));
+            accumulateRow(batch.getWeight());
             batch.advance();
         }
         return true;
     }
 
-    private void accumulateRow(PackedRow row, long weight) {
-        if (!group.isChanged) {
-            group.isChanged = true;
-            if (hasOutput() && !context.isInitialStep()) {
-                writeOutput(row, changedGroups.startGroup(true));
-            } else {
-                row.copyFields(0, keyCount, changedGroups.startGroup(false));
-            }
-            changedGroups.finishGroup();
+    private void markChanged() {
+        group.setChanged(true);
+        boolean hasOutput = hasOutput() && !context.isInitialStep();
+        ByteWriter previousRow = changedGroups.startGroup(hasOutput);
+        if (keyCount > 0 && (keyVariants == null || !hasOutput)) {
+            batch.copyKeyFields(previousRow);
         }
-        group.rowCount += weight;
-        checkState(group.rowCount >= 0, "weight %s leaves a group with %s rows", weight, group.rowCount);
+        if (hasOutput) {
+            writeStoredOutput(previousRow);
+        }
+        changedGroups.finishGroup();
+    }
+
+    private void accumulateRow(long weight) {
+        if (!group.isChanged()) {
+            markChanged();
+        }
+        group.addRows(weight);
         for (int i = 0; i < accumulators.length; i++) {
-            if (!row.isNull(keyCount + i)) {
-                accumulators[i].add(group, row.array(), row.getFieldOffset(keyCount + i), weight);
+            int offset = batch.getArgumentOffset(i);
+            if (offset != RowBatch.NULL_ARGUMENT) {
+                accumulators[i].add(group, batch.array(), offset, weight);
             }
         }
         if (keyVariants != null) {
-            row.copyFields(0, keyCount, keyVariant);
+            batch.copyKeyFields(keyVariant);
             keyVariants.select(group.key).add(keyVariant, weight);
             keyVariant.resetAndTrim();
         }
-        context.countBytes(group.store());
     }
 
     /** Returns whether the output of the group differs from {@code previousRow}, in which case it emits a change. */
     private boolean replaceOutput(PackedRow previousRow, boolean hadOutput) {
-        loadGroupOf(previousRow);
-        group.markEmitted();
-        if (hasOutput()) {
-            writeOutput(previousRow, newOutput.startRow());
+        moveToGroupOf(previousRow);
+        checkState(group.isChanged(), "a group of %s rows was emitted twice", group.getRowCount());
+        group.setChanged(false);
+        boolean hasOutput = hasOutput();
+        if (hasOutput) {
+            ByteWriter fields = newOutput.startRow();
+            previousRow.copyFields(0, keyVariants == null ? keyCount : 0, fields);
+            writeStoredOutput(fields);
             newOutput.finishRow();
         }
-        if (hadOutput == hasOutput() && (!hadOutput || newOutput.isIdentical(previousRow))) {
+        if (group.getRowCount() == 0) {
+            group.delete();
+        }
+        if (hadOutput == hasOutput && (!hadOutput || newOutput.isIdentical(previousRow))) {
             return false;
         }
-        isInsertionPending = hadOutput && hasOutput();
+        isInsertionPending = hadOutput && hasOutput;
         emit(hadOutput ? previousRow : newOutput.row(), hadOutput ? -1 : 1);
         return true;
     }
 
-    private void loadGroupOf(PackedRow rowWithKeys) {
+    private void moveToGroupOf(PackedRow rowWithKeys) {
         group.key.reset();
         keyEncoder.writeKey(group.key, rowWithKeys);
         group.table().shortenKey(group.key, 0);
-        group.load(KeyCodec.hash(group.key.array(), 0, group.key.size()));
+        group.moveToKey(KeyCodec.hash(group.key.array(), 0, group.key.size()));
     }
 
     private boolean hasOutput() {
-        return group.rowCount > 0 || keyCount == 0;
+        return group.getRowCount() > 0 || keyCount == 0;
     }
 
-    private void writeOutput(PackedRow rowWithKeys, ByteWriter output) {
-        if (keyVariants == null) {
-            rowWithKeys.copyFields(0, keyCount, output);
-        } else {
-            checkState(keyVariants.select(group.key).seekFirst(), "a group of %s rows has no keys", group.rowCount);
+    /** Appends the results of the group, after its keys if they have variants. */
+    private void writeStoredOutput(ByteWriter output) {
+        if (keyVariants != null) {
+            checkState(
+                    keyVariants.select(group.key).seekFirst(), "a group of %s rows has no keys", group.getRowCount());
             keyVariants.copyElement(output);
         }
-        int keyBytes = output.size();
+        int resultsOffset = output.size();
         for (Accumulator accumulator : accumulators) {
             accumulator.writeResult(group, output);
-            context.checkValueSize("the aggregates of a group", output.size() - keyBytes);
+            context.checkValueSize("the aggregates of a group", output.size() - resultsOffset);
         }
-        context.countBytes(output.size());
+        context.countBytes(output.size() - resultsOffset);
     }
 }

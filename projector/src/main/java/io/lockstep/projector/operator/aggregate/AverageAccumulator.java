@@ -1,6 +1,7 @@
 package io.lockstep.projector.operator.aggregate;
 
 import io.lockstep.runtime.codec.ByteWriter;
+
 /** {@code avg}, as an exact numeric sum divided by a count. */
 final class AverageAccumulator implements Accumulator {
     private final Accumulator sum;

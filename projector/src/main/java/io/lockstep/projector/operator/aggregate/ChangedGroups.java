@@ -21,6 +21,7 @@ final class ChangedGroups {
     private final ByteWriter element = new ByteWriter();
     private final PackedRow row = new PackedRow();
     private long addedCount;
+    private boolean hadOutput;
 
     ChangedGroups(StageState state) {
         unsorted = new StateQueue(state);
@@ -28,40 +29,46 @@ final class ChangedGroups {
     }
 
     /** Returns the writer for the row of the next group. {@link #finishGroup} must follow. */
-    ByteWriter startGroup(boolean hadOutput) {
-        element.reset();
-        element.writeBoolean(hadOutput);
-        return element;
+    ByteWriter startGroup(boolean hasOutput) {
+        ByteWriter output = ++addedCount <= MAX_UNSORTED_COUNT ? unsorted.startElement() : element;
+        output.writeBoolean(hasOutput);
+        return output;
     }
 
     void finishGroup() {
-        if (addedCount++ < MAX_UNSORTED_COUNT) {
-            unsorted.add(element);
+        if (addedCount <= MAX_UNSORTED_COUNT) {
+            unsorted.finishElement();
         } else {
             sorted.add(element, 1);
+            element.resetAndTrim();
         }
-        element.resetAndTrim();
     }
 
     /** Removes the next group and makes it the current one, or returns false if there is none. */
     boolean poll() {
+        if (unsorted.removeFirst()) {
+            readElement(unsorted.array(), unsorted.elementOffset(), unsorted.elementLength());
+            return true;
+        }
         element.resetAndTrim();
-        if (!unsorted.isEmpty()) {
-            unsorted.removeFirst(element);
-        } else if (addedCount > MAX_UNSORTED_COUNT && sorted.seekFirst()) {
-            sorted.copyElement(element);
-            sorted.add(element, -1);
-        } else {
+        if (addedCount <= MAX_UNSORTED_COUNT || !sorted.seekFirst()) {
             addedCount = 0;
             row.clear();
             return false;
         }
-        row.wrapLazily(element.array(), 1, element.size() - 1);
+        sorted.copyElement(element);
+        sorted.add(element, -1);
+        readElement(element.array(), 0, element.size());
         return true;
     }
 
+    private void readElement(byte[] array, int offset, int length) {
+        hadOutput = array[offset] != 0;
+        row.wrapLazily(array, offset + 1, length - 1);
+    }
+
     boolean hadOutput() {
-        return element.array()[0] != 0;
+        return hadOutput;
     }
 
     PackedRow row() {

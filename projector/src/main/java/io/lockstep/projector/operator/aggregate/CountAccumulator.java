@@ -13,7 +13,7 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public void add(Group group, byte[] row, int offset, long weight) {
-        group.counters[countSlot] += weight;
+        group.addToCounter(countSlot, weight);
     }
 
     @Override
@@ -22,6 +22,6 @@ final class CountAccumulator implements Accumulator {
     }
 
     long getCount(Group group) {
-        return group.counters[countSlot];
+        return group.getCounter(countSlot);
     }
 }

@@ -1,11 +1,12 @@
 package io.lockstep.projector.operator.aggregate;
 
-import java.math.BigDecimal;
-import io.lockstep.storage.RowCodec;
-import io.lockstep.sql.type.Numerics;
 import com.google.common.primitives.Bytes;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.type.Numerics;
+import io.lockstep.storage.RowCodec;
+import java.math.BigDecimal;
 import java.util.Arrays;
+
 /**
  * A mutable decimal with one digit per byte, as fields have it. Converting to and from {@link BigDecimal} would allocate for
  * every row, and take more than linear time for a long value.

@@ -46,6 +46,6 @@ final class GroupLayout {
     private Accumulator createSum(AggregateCall call) {
         return call.arguments().getFirst().type().isInteger()
                 ? new IntegerSumAccumulator(this, !call.type().isInteger())
-                : new NumericSumAccumulator(this, state);
+                : new NumericSumAccumulator(context, this, state);
     }
 }

@@ -23,26 +23,25 @@ final class IntegerSumAccumulator implements Accumulator {
 
     @Override
     public void add(Group group, byte[] row, int offset, long weight) {
-        long[] counters = group.counters;
         long operand = RowCodec.readLong(row, offset);
-        long low = counters[lowSlot] + operand * weight;
-        long carry = Long.compareUnsigned(low, counters[lowSlot]) < 0 ? 1 : 0;
-        counters[lowSlot] = low;
-        counters[highSlot] += Math.multiplyHigh(operand, weight) + carry;
-        counters[countSlot] += weight;
+        long low = group.getCounter(lowSlot) + operand * weight;
+        long carry = Long.compareUnsigned(low, group.getCounter(lowSlot)) < 0 ? 1 : 0;
+        group.setCounter(lowSlot, low);
+        group.addToCounter(highSlot, Math.multiplyHigh(operand, weight) + carry);
+        group.addToCounter(countSlot, weight);
     }
 
     @Override
     public void writeResult(Group group, ByteWriter output) {
-        long low = group.counters[lowSlot];
-        if (group.counters[countSlot] == 0) {
+        long low = group.getCounter(lowSlot);
+        if (group.getCounter(countSlot) == 0) {
             RowCodec.writeValue(output, null);
         } else if (!returnsNumeric) {
             RowCodec.writeLong(output, low);
-        } else if (group.counters[highSlot] == low >> 63) {
+        } else if (group.getCounter(highSlot) == low >> 63) {
             RowCodec.writeDecimal(output, low, 0);
         } else {
-            byte[] sum = Bytes.concat(Longs.toByteArray(group.counters[highSlot]), Longs.toByteArray(low));
+            byte[] sum = Bytes.concat(Longs.toByteArray(group.getCounter(highSlot)), Longs.toByteArray(low));
             RowCodec.writeValue(output, new BigDecimal(new BigInteger(sum)));
         }
     }

@@ -2,50 +2,65 @@ package io.lockstep.projector.operator.aggregate;
 
 import io.lockstep.projector.operator.KeyEncoder;
 import io.lockstep.projector.operator.Operator;
+import io.lockstep.projector.operator.StepContext;
 import io.lockstep.projector.state.StateTable;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.memory.LargeArrays;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.PackedRow;
-import org.jspecify.annotations.Nullable;
+import io.lockstep.storage.RowCodec;
 
-/** Copies of a few input rows with their group keys, so that the cache misses of their groups overlap. */
+/** Copies of the keys and arguments of a few input rows, so that the cache misses of their groups overlap. */
 final class RowBatch {
-    private static final int MAX_ROW_COUNT = 32;
-    private static final int MAX_BYTES = 8 << 10;
+    /** The offset of an argument that is null. */
+    static final int NULL_ARGUMENT = -1;
 
+    private static final int MAX_ROW_COUNT = 32;
+    private static final int MAX_BYTES = 4 << 10;
+
+    private final StepContext context;
+    private final AggregateOperator.Input input;
     private final KeyEncoder keyEncoder;
     private final StateTable groups;
 
-    /** The key and then the fields of each row. */
+    /** A true field, and then for each row its encoded key, its key fields and its arguments. */
     private final ByteWriter bytes = new ByteWriter();
 
-    private final int[] keyOffsets = new int[MAX_ROW_COUNT + 1];
-    private final int[] rowOffsets = new int[MAX_ROW_COUNT];
+    /** For each row, the offsets of its key, of the start and end of its key fields, and of each argument. */
+    private final int[] offsets;
+
+    private final int offsetsPerRow;
     private final long[] hashes = new long[MAX_ROW_COUNT];
     private final long[] weights = new long[MAX_ROW_COUNT];
     private final long[] prefetchScratch = new long[MAX_ROW_COUNT];
-    private final PackedRow row = new PackedRow();
-
-    /** The row that filled the batch. It is not copied, since the input is not polled until the batch is empty. */
-    private @Nullable PackedRow lastRow;
-
     private int rowCount;
     private int index;
 
-    RowBatch(KeyEncoder keyEncoder, StateTable groups) {
-        this.keyEncoder = keyEncoder;
+    RowBatch(StepContext context, AggregateOperator.Input input, StateTable groups) {
+        this.context = context;
+        this.input = input;
         this.groups = groups;
+        keyEncoder = KeyEncoder.ofColumns(input.keyFields());
+        offsetsPerRow = 3 + input.argumentFields().length;
+        offsets = new int[MAX_ROW_COUNT * offsetsPerRow];
     }
 
-    /** Replaces the consumed rows by further ones of {@code input}, and returns the result of its last poll. */
-    Operator.PollResult fillFrom(Operator input) {
+    /** Replaces the consumed rows by further ones of the input, and returns the result of its last poll. */
+    Operator.PollResult fill() {
         rowCount = 0;
         index = 0;
-        lastRow = null;
-        bytes.reset();
+        bytes.resetAndTrim();
+        RowCodec.writeValue(bytes, true);
+        Operator rows = input.operator();
         Operator.PollResult result = Operator.PollResult.CHANGE;
-        while (lastRow == null && (result = input.poll()) == Operator.PollResult.CHANGE) {
-            addRow(input.row(), input.weight());
+        while (rowCount < MAX_ROW_COUNT
+                && bytes.size() < MAX_BYTES
+                && (result = rows.poll()) == Operator.PollResult.CHANGE) {
+            addRow(rows.row(), rows.weight());
+        }
+        for (int i = 0; i < rowCount; i++) {
+            int keyOffset = offsets[i * offsetsPerRow];
+            hashes[i] = KeyCodec.hash(bytes.array(), keyOffset, offsets[i * offsetsPerRow + 1] - keyOffset);
         }
         groups.prefetch(hashes, rowCount, prefetchScratch);
         return result;
@@ -57,14 +72,21 @@ final class RowBatch {
 
     /** Appends the key of the current row to {@code key}, and returns its hash. */
     long copyKey(ByteWriter key) {
-        key.appendBytes(bytes.array(), keyOffsets[index], rowOffsets[index] - keyOffsets[index]);
+        copyRange(index * offsetsPerRow, key);
         return hashes[index];
     }
 
-    PackedRow getRow() {
-        return lastRow != null && index == rowCount - 1
-                ? lastRow
-                : row.wrapLazily(bytes.array(), rowOffsets[index], keyOffsets[index + 1] - rowOffsets[index]);
+    void copyKeyFields(ByteWriter output) {
+        copyRange(index * offsetsPerRow + 1, output);
+    }
+
+    byte[] array() {
+        return bytes.array();
+    }
+
+    /** Returns the offset of an argument of the current row in {@link #array}, or {@link #NULL_ARGUMENT}. */
+    int getArgumentOffset(int argument) {
+        return offsets[index * offsetsPerRow + 3 + argument];
     }
 
     long getWeight() {
@@ -72,21 +94,44 @@ final class RowBatch {
     }
 
     void advance() {
-        index++;
+        if (++index == rowCount) {
+            bytes.resetAndTrim();
+        }
     }
 
-    private void addRow(PackedRow added, long weight) {
+    private void copyRange(int offsetIndex, ByteWriter output) {
+        output.appendBytes(bytes.array(), offsets[offsetIndex], offsets[offsetIndex + 1] - offsets[offsetIndex]);
+    }
+
+    private void addRow(PackedRow row, long weight) {
+        int offsetIndex = rowCount * offsetsPerRow;
         int keyOffset = bytes.size();
-        keyEncoder.writeKey(bytes, added);
+        weights[rowCount++] = weight;
+        offsets[offsetIndex++] = keyOffset;
+        keyEncoder.writeKey(bytes, row);
         groups.shortenKey(bytes, keyOffset);
-        hashes[rowCount] = KeyCodec.hash(bytes.array(), keyOffset, bytes.size() - keyOffset);
-        weights[rowCount] = weight;
-        rowOffsets[rowCount++] = bytes.size();
-        if (rowCount == MAX_ROW_COUNT || bytes.size() + added.length() > MAX_BYTES) {
-            lastRow = added;
-        } else {
-            added.copyAllFields(bytes);
+        offsets[offsetIndex++] = bytes.size();
+        for (int field : input.keyFields()) {
+            copyField(row, field);
         }
-        keyOffsets[rowCount] = bytes.size();
+        offsets[offsetIndex++] = bytes.size();
+        for (int field : input.argumentFields()) {
+            if (field == AggregateOperator.Input.ALWAYS_TRUE) {
+                offsets[offsetIndex++] = 0;
+            } else {
+                offsets[offsetIndex++] = field == AggregateOperator.Input.ALWAYS_NULL || row.isNull(field)
+                        ? NULL_ARGUMENT
+                        : copyField(row, field);
+            }
+        }
+    }
+
+    private int copyField(PackedRow row, int field) {
+        int offset = bytes.size();
+        row.copyField(field, bytes);
+        if (bytes.size() >= LargeArrays.MIN_BYTES) {
+            context.countValue("the keys and arguments of a grouped row", bytes.size());
+        }
+        return offset;
     }
 }

@@ -27,7 +27,7 @@ final class ReferencedKey {
 
     ReferencedKey(StageState state, int lookupCount) {
         this.lookupCount = lookupCount;
-        keys = state.createTable(0);
+        keys = state.createTable();
         record = state.createCursor();
     }
 

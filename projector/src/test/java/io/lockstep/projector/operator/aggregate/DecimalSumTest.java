@@ -1,9 +1,9 @@
 package io.lockstep.projector.operator.aggregate;
 
-import io.lockstep.sql.type.Numerics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.sql.type.Numerics;
 import io.lockstep.storage.RowCodec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -19,7 +19,9 @@ class DecimalSumTest {
             BigDecimal expected = BigDecimal.ZERO;
             actual.setZero();
             for (int i = 0; i < 4; i++) {
-                var operand = new BigDecimal(new BigInteger(random.nextInt(1 + round % 70), random), random.nextInt(round % 100 == 0 ? 1500 : 1 + round % 20))
+                var operand = new BigDecimal(
+                                new BigInteger(random.nextInt(1 + round % 70), random),
+                                random.nextInt(round % 100 == 0 ? 1500 : 1 + round % 20))
                         .multiply(BigDecimal.valueOf(random.nextBoolean() ? 1 : -1));
                 long weight = random.nextLong() >> (random.nextBoolean() ? 62 : random.nextInt(64));
                 expected = expected.add(operand.multiply(BigDecimal.valueOf(weight)));
