@@ -61,7 +61,10 @@ class BlockStoreTest {
     void recoversLastCommitAfterPowerLoss() throws IOException {
         long committedBytes = disk.usedBytes();
         var interrupted = new BlockWrite(
-                store, LongStream.range(nextId, nextId + 99).toArray(), _ -> new byte[50_000], new long[] {nextId});
+                store,
+                LongStream.range(nextId, nextId + 99).toArray(),
+                (_, output) -> output.writeBytes(new byte[50_000]),
+                new long[] {nextId});
         assertThat(interrupted.writeSlice()).isFalse();
 
         restartStore();
@@ -104,7 +107,7 @@ class BlockStoreTest {
     @Test
     void storesIdsThatAreFarApart() throws IOException {
         long[] ids = {1L << 31, (1L << 32) - 1, 1L << 40};
-        runWrite(new BlockWrite(store, ids, Longs::toByteArray, ids));
+        runWrite(new BlockWrite(store, ids, (id, output) -> output.writeLong(id), ids));
 
         for (long id : ids) {
             assertThat(store.findBlock(id)).isEqualTo(Longs.toByteArray(id));
@@ -116,7 +119,7 @@ class BlockStoreTest {
     void detectsCorruptionOfAnyByte() throws IOException {
         store.clear();
         long[] ids = {1, 2, 3};
-        runWrite(new BlockWrite(store, ids, Longs::toByteArray, ids));
+        runWrite(new BlockWrite(store, ids, (id, output) -> output.writeLong(id), ids));
         String path = DIRECTORY + "/" + disk.list(DIRECTORY).getFirst();
 
         for (long offset = disk.open(path).size() - 1; offset >= 0; offset--) {
@@ -145,7 +148,10 @@ class BlockStoreTest {
             random.nextBytes(block);
             usedBlocks.put(id, block);
         }
-        return new BlockWrite(store, ids, id -> requireNonNull(usedBlocks.get(id)), new long[] {nextId - 1});
+        return new BlockWrite(
+                store, ids, (id, output) -> output.writeBytes(requireNonNull(usedBlocks.get(id))), new long[] {
+                    nextId - 1
+                });
     }
 
     private void compactStore() throws IOException {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes blocks into new {@link BlockFile}s, which {@link BlockStore#commit} makes readable. Blocking. After a failure, start another appender. */
 public final class BlockAppender {
+    /** The buffer stays in the processor's cache, and each system call is short. */
+    private static final int MAX_UNWRITTEN_BYTES = 96 << 10;
+
     private final Disk disk;
     private final String directory;
     private final int maxFileBytes;
@@ -34,8 +37,8 @@ public final class BlockAppender {
         this.fileNumbers = fileNumbers;
     }
 
-    /** Buffers a block until the next {@link #sync}. Ids must ascend. */
-    public void append(long id, byte[] content) throws IOException {
+    /** Adds a block, which reaches the device with the next {@link #sync}, and returns its length. Ids must ascend. */
+    public int append(long id, BlockContents contents) throws IOException {
         checkArgument(id > lastId, "block id %s does not follow %s", id, lastId);
         if (getFileBytes() >= maxFileBytes || id - firstId >= Integer.MAX_VALUE) {
             finishFile();
@@ -47,18 +50,23 @@ public final class BlockAppender {
             index.writeLong(id);
         }
         lastId = id;
-        BlockFile.writeRecord(unwritten, id, content);
+        int start = unwritten.size();
+        contents.appendBlock(id, unwritten);
+        int length = unwritten.size() - start;
+        BlockFile.finishRecord(unwritten, id, start);
         index.writeVarLong(id - firstId);
         index.writeVarInt(getFileBytes());
+        if (unwritten.size() >= MAX_UNWRITTEN_BYTES) {
+            writeBuffer(file);
+        }
+        return length;
     }
 
     /** Writes the buffered blocks to the device, so that they cannot accumulate and delay another file's fsync. */
     public void sync() throws IOException {
         if (file != null) {
-            file.write(writtenBytes, ByteBuffer.wrap(unwritten.array(), 0, unwritten.size()));
+            writeBuffer(file);
             file.sync();
-            writtenBytes = getFileBytes();
-            unwritten.reset();
         }
     }
 
@@ -69,7 +77,9 @@ public final class BlockAppender {
             return;
         }
         int indexOffset = getFileBytes();
-        BlockFile.writeRecord(unwritten, fileNumber, index.toByteArray());
+        int start = unwritten.size();
+        unwritten.writeBytes(index.array(), 0, index.size());
+        BlockFile.finishRecord(unwritten, fileNumber, start);
         unwritten.writeInt(indexOffset);
         sync();
         finished.close();
@@ -90,6 +100,12 @@ public final class BlockAppender {
         for (BlockFile finished : finishedFiles) {
             finished.release();
         }
+    }
+
+    private void writeBuffer(DiskFile target) throws IOException {
+        target.write(writtenBytes, ByteBuffer.wrap(unwritten.array(), 0, unwritten.size()));
+        writtenBytes = getFileBytes();
+        unwritten.reset();
     }
 
     private int getFileBytes() {

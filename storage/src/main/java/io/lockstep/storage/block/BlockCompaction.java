@@ -1,5 +1,6 @@
 package io.lockstep.storage.block;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.StorageException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -88,15 +89,15 @@ public final class BlockCompaction {
                 usages.stream()
                         .flatMapToLong(usage -> Arrays.stream(usage.usedIds()))
                         .toArray(),
-                id -> readUsedBlock(store, id),
+                (id, output) -> appendUsedBlock(store, id, output),
                 store.getCommitted().getRootIds(),
                 usages.stream().map(Usage::file).toList());
     }
 
     /** Unlike a failed write, a failed read is not worth repeating. */
-    private static byte[] readUsedBlock(BlockStore store, long id) {
+    private static void appendUsedBlock(BlockStore store, long id, ByteWriter output) {
         try {
-            return store.getCommitted().readBlock(id);
+            store.getCommitted().appendBlock(id, output);
         } catch (IOException failure) {
             throw new StorageException("cannot read block " + id + ": " + failure.getMessage(), true, failure);
         }

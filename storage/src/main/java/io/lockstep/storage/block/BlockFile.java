@@ -1,7 +1,5 @@
 package io.lockstep.storage.block;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lockstep.runtime.Disk;
 import io.lockstep.runtime.DiskFile;
 import io.lockstep.runtime.codec.ByteReader;
@@ -66,9 +64,9 @@ final class BlockFile {
         return directory + "/" + NAME_PREFIX + number;
     }
 
-    static void writeRecord(ByteWriter output, long id, byte[] content) {
-        output.writeBytes(content);
-        output.writeInt(computeChecksum(id, content));
+    /** Completes the record whose content starts at {@code start}. */
+    static void finishRecord(ByteWriter output, long id, int start) {
+        output.writeInt(computeChecksum(id, output.array(), start, output.size() - start));
     }
 
     long getNumber() {
@@ -110,6 +108,15 @@ final class BlockFile {
         return index < 0 ? null : readRecord(id, getStartOffset(index), endOffsets[index]);
     }
 
+    /** Appends block {@code id} to {@code output}, or returns false if this file does not have it. */
+    boolean tryAppendBlock(long id, ByteWriter output) throws IOException {
+        int index = findIndex(id);
+        if (index >= 0) {
+            appendRecord(id, getStartOffset(index), endOffsets[index], output);
+        }
+        return index >= 0;
+    }
+
     /** Returns null unless an intact block {@code id} can be read without blocking. */
     byte @Nullable [] readCachedBlock(long id) {
         int index = findIndex(id);
@@ -117,7 +124,9 @@ final class BlockFile {
             return null;
         }
         byte[] record = new byte[endOffsets[index] - getStartOffset(index)];
-        return file.tryReadCached(getStartOffset(index), record) ? decodeRecord(id, record) : null;
+        boolean isIntact =
+                file.tryReadCached(getStartOffset(index), record) && hasValidChecksum(id, record, 0, record.length);
+        return isIntact ? Arrays.copyOf(record, record.length - Integer.BYTES) : null;
     }
 
     /** Returns the length of block {@code id}, or 0 if this file does not have it. Does not block. */
@@ -158,17 +167,23 @@ final class BlockFile {
     }
 
     private byte[] readRecord(long id, long startOffset, long endOffset) throws IOException {
-        byte[] record = new byte[Math.toIntExact(endOffset - startOffset)];
-        file.read(startOffset, ByteBuffer.wrap(record));
-        byte[] content = decodeRecord(id, record);
-        checkIntact(content != null, startOffset);
-        return requireNonNull(content);
+        var content = new ByteWriter(Math.toIntExact(endOffset - startOffset));
+        appendRecord(id, startOffset, endOffset, content);
+        return content.toByteArray();
     }
 
-    /** Returns null if the checksum is wrong. */
-    private static byte @Nullable [] decodeRecord(long id, byte[] record) {
-        byte[] content = Arrays.copyOf(record, record.length - Integer.BYTES);
-        return ByteBuffer.wrap(record).getInt(content.length) == computeChecksum(id, content) ? content : null;
+    private void appendRecord(long id, long startOffset, long endOffset, ByteWriter output) throws IOException {
+        int length = Math.toIntExact(endOffset - startOffset);
+        byte[] bytes = output.reserve(length);
+        file.read(startOffset, ByteBuffer.wrap(bytes, output.size(), length));
+        checkIntact(hasValidChecksum(id, bytes, output.size(), length), startOffset);
+        output.setSize(output.size() + length - Integer.BYTES);
+    }
+
+    private static boolean hasValidChecksum(long id, byte[] bytes, int start, int recordLength) {
+        int length = recordLength - Integer.BYTES;
+        return new ByteReader(bytes, start + length, Integer.BYTES).readInt()
+                == computeChecksum(id, bytes, start, length);
     }
 
     private void checkIntact(boolean isIntact, long offset) throws IOException {
@@ -177,7 +192,7 @@ final class BlockFile {
         }
     }
 
-    private static int computeChecksum(long id, byte[] content) {
-        return Checksums.computeCrc32c(content, 0, content.length) ^ Long.hashCode(id);
+    private static int computeChecksum(long id, byte[] bytes, int start, int length) {
+        return Checksums.computeCrc32c(bytes, start, length) ^ Long.hashCode(id);
     }
 }

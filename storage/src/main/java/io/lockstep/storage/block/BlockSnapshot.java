@@ -1,5 +1,6 @@
 package io.lockstep.storage.block;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collection;
@@ -29,11 +30,17 @@ public final class BlockSnapshot implements Closeable {
 
     /** Returns a block that must exist. */
     public byte[] readBlock(long id) throws IOException {
-        byte[] content = findBlock(id);
-        if (content == null) {
+        var content = new ByteWriter(getBlockLength(id) + Integer.BYTES);
+        appendBlock(id, content);
+        return content.toByteArray();
+    }
+
+    /** Appends a block that must exist. */
+    void appendBlock(long id, ByteWriter output) throws IOException {
+        Map.Entry<Long, BlockFile> entry = filesByFirstId.floorEntry(id);
+        if (entry == null || !entry.getValue().tryAppendBlock(id, output)) {
             throw new IOException("stored block " + id + " is missing");
         }
-        return content;
     }
 
     int getBlockLength(long id) {

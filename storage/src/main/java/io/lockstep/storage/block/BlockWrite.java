@@ -1,8 +1,8 @@
 package io.lockstep.storage.block;
 
+import io.lockstep.runtime.work.BackgroundScheduler;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Appends blocks to a {@link BlockStore} and commits them, in slices that the caller can pace. Blocking. */
@@ -11,23 +11,18 @@ public final class BlockWrite {
 
     private final BlockStore store;
     private final long[] ids;
-    private final LongFunction<byte[]> contents;
+    private final BlockContents contents;
     private final long[] rootIds;
     private final List<BlockFile> replacedFiles;
     private @Nullable BlockAppender appender;
     private int appendedCount;
 
     /** Prepares to write the ascending {@code ids}, which exceed all committed ones, and to commit {@code rootIds}. */
-    public BlockWrite(BlockStore store, long[] ids, LongFunction<byte[]> contents, long[] rootIds) {
+    public BlockWrite(BlockStore store, long[] ids, BlockContents contents, long[] rootIds) {
         this(store, ids, contents, rootIds, List.of());
     }
 
-    BlockWrite(
-            BlockStore store,
-            long[] ids,
-            LongFunction<byte[]> contents,
-            long[] rootIds,
-            List<BlockFile> replacedFiles) {
+    BlockWrite(BlockStore store, long[] ids, BlockContents contents, long[] rootIds, List<BlockFile> replacedFiles) {
         this.store = store;
         this.ids = ids;
         this.contents = contents;
@@ -56,9 +51,8 @@ public final class BlockWrite {
         }
         int index = startIndex;
         for (long byteCount = 0; byteCount < SLICE_BYTES && index < ids.length; index++) {
-            byte[] content = contents.apply(ids[index]);
-            appender.append(ids[index], content);
-            byteCount += content.length;
+            byteCount += appender.append(ids[index], contents);
+            BackgroundScheduler.yieldIfDue();
         }
         if (index < ids.length) {
             appender.sync();

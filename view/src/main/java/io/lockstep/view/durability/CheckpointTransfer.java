@@ -99,7 +99,8 @@ public final class CheckpointTransfer {
                 if (entry.getKey().length == 0) {
                     rootIds = HEADER_CODEC.decode(entry.getValue()).rootIds();
                 } else {
-                    target.append(Longs.fromByteArray(entry.getKey()), entry.getValue());
+                    target.append(
+                            Longs.fromByteArray(entry.getKey()), (_, output) -> output.writeBytes(entry.getValue()));
                 }
             }
             target.sync();

@@ -12,7 +12,6 @@ import io.lockstep.view.table.VersionedTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -98,27 +97,31 @@ final class CheckpointWrite {
         return new BlockWrite(
                 store,
                 LongStream.range(captures.getFirst().firstDiskId(), endId).toArray(),
-                id -> id < firstRootId ? copyCapturedBlock(id) : copyRootBlock(encoded, id),
+                (id, output) -> {
+                    if (id < firstRootId) {
+                        appendCapturedBlock(id, output);
+                    } else {
+                        appendRootBlock(encoded, id, output);
+                    }
+                },
                 rootIds);
     }
 
-    private byte[] copyCapturedBlock(long diskId) {
+    private void appendCapturedBlock(long diskId, ByteWriter output) {
         int index = captures.size() - 1;
         while (captures.get(index).firstDiskId() > diskId) {
             index--;
         }
         BlockTable.Capture capture = captures.get(index);
-        var block = new ByteWriter();
+
         capturedTables
                 .get(index)
                 .getBlocks()
-                .writeStoredBlock(capture.dirtyHandles()[(int) (diskId - capture.firstDiskId())], block);
-        return block.toByteArray();
+                .writeStoredBlock(capture.dirtyHandles()[(int) (diskId - capture.firstDiskId())], output);
     }
 
-    private byte[] copyRootBlock(ByteWriter encoded, long diskId) {
+    private void appendRootBlock(ByteWriter encoded, long diskId, ByteWriter output) {
         int offset = (int) (diskId - firstRootId) * BlockWrite.SLICE_BYTES;
-        return Arrays.copyOfRange(
-                encoded.array(), offset, offset + Math.min(encoded.size() - offset, BlockWrite.SLICE_BYTES));
+        output.writeBytes(encoded.array(), offset, Math.min(encoded.size() - offset, BlockWrite.SLICE_BYTES));
     }
 }

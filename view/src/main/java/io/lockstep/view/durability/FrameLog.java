@@ -8,6 +8,7 @@ import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.codec.Checksums;
 import io.lockstep.runtime.codec.Codec;
+import io.lockstep.runtime.work.BackgroundScheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public final class FrameLog {
     private static final String NAME_PREFIX = "log-";
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
-    private static final int RECORD_BYTES = 256 << 10;
+    private static final int RECORD_BYTES = 32 << 10;
 
     private static final Codec<Frame> CODEC = Codec.of(Frame.class);
     private static final ReadResult END = new Frames(List.of());
@@ -87,7 +88,7 @@ public final class FrameLog {
         selectFile(number);
         try (DiskFile file = disk.open(getPath(number))) {
             long offset = endOffset;
-            ByteWriter record = new ByteWriter();
+            ByteWriter record = new ByteWriter(HEADER_BYTES + frames.getFirst().sizeBytes());
             record.setSize(HEADER_BYTES);
             for (int i = 0; i < frames.size(); i++) {
                 CODEC.write(record, frames.get(i));
@@ -101,6 +102,7 @@ public final class FrameLog {
                                     .putInt(Checksums.computeCrc32c(record.array(), HEADER_BYTES, length))
                                     .rewind());
                     offset += record.size();
+                    BackgroundScheduler.yieldIfDue();
                     record.setSize(HEADER_BYTES);
                 }
             }

@@ -57,7 +57,11 @@ class CheckpointUpgradeTest {
         byte[] root = Codec.of(InlineCheckpoint.class)
                 .encode(new InlineCheckpoint(3, POSITION, 3, List.of(spine, errors, errors)));
         store.recover();
-        new BlockWrite(store.getBlocks(), new long[] {1, 2}, id -> id == 1 ? chunk.toByteArray() : root, new long[] {2})
+        new BlockWrite(
+                        store.getBlocks(),
+                        new long[] {1, 2},
+                        (id, output) -> output.writeBytes(id == 1 ? chunk.toByteArray() : root),
+                        new long[] {2})
                 .writeSlice();
     }
 }
