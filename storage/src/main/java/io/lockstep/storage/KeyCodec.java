@@ -222,18 +222,16 @@ public final class KeyCodec {
         }
     }
 
-    /** Returns the offset after the value at {@code offset}, or {@code end} if the bytes before it are no whole value. */
+    /** Returns the offset after the value at {@code offset}, which exceeds {@code end} if the bytes before that are no whole value. */
     public static int skipValue(byte[] key, int offset, int end, boolean descending) {
         if (offset >= end) {
-            return end;
+            return end + 1;
         }
         int tag = (descending ? ~key[offset] : key[offset]) & 0xFF;
         int integerBytes = Math.abs(tag - INTEGER_ZERO);
-        return Math.min(
-                end,
-                integerBytes <= Long.BYTES
-                        ? offset + 1 + integerBytes
-                        : skipPayload(key, tag, offset + 1, end, descending));
+        return integerBytes <= Long.BYTES
+                ? offset + 1 + integerBytes
+                : skipPayload(key, tag, offset + 1, end, descending);
     }
 
     private static int skipPayload(byte[] key, int tag, int start, int end, boolean descending) {
@@ -278,6 +276,17 @@ public final class KeyCodec {
         byte[] end = Arrays.copyOf(prefix, length);
         end[length - 1]++;
         return end;
+    }
+
+    /** Returns whether {@code end} is the {@link #prefixEnd} of {@code prefix}, which is not empty. */
+    public static boolean isPrefixEnd(byte[] prefix, byte[] end) {
+        int last = prefix.length - 1;
+        while (last > 0 && prefix[last] == (byte) 0xFF) {
+            last--;
+        }
+        return end.length == last + 1
+                && Arrays.mismatch(prefix, end) == last
+                && (end[last] & 0xFF) == (prefix[last] & 0xFF) + 1;
     }
 
     /** Returns a hash that is part of the stored format: it decides the shard of every row. */

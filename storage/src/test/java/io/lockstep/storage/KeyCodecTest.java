@@ -40,7 +40,7 @@ class KeyCodecTest {
                         .as("%s", value)
                         .isEqualTo(end);
                 assertThat(KeyCodec.skipValue(key.array(), 0, end - 1, descending))
-                        .isEqualTo(end - 1);
+                        .isGreaterThan(end - 1);
             }
         }
     }

@@ -21,6 +21,7 @@ import io.lockstep.runtime.WriteStage;
 import io.lockstep.runtime.rpc.RpcEndpoint;
 import io.lockstep.view.durability.CheckpointTransfer;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.CacheAllowance;
 import io.lockstep.view.memory.ViewHeap;
 import io.lockstep.view.replica.CutHistory;
 import io.lockstep.view.replica.MemoryBudget;
@@ -90,7 +91,9 @@ final class ViewWriter {
         admission.addListener(loop, replicaSet::reconcile);
         cluster.addMetadataListener(loop, replicaSet::reconcile);
         Arena arena = memory.getReclaimer().getArena();
-        arena.getCacheMemory().registerMetrics(runtime.metrics());
+        for (CacheAllowance.Priority priority : CacheAllowance.Priority.values()) {
+            arena.getCacheAllowance().getPool(priority).registerMetrics(runtime.metrics());
+        }
         runtime.metrics().gauge("lockstep.view.memory.used.bytes", arena, Arena::getAllocatedBytes);
         runtime.metrics().gauge("lockstep.view.memory.reserved.bytes", arena, Arena::getReservedBytes);
         loop.schedule(CutHistory.TICK_NANOS, this::onTick);

@@ -161,6 +161,12 @@ public final class ViewModel {
         return frames;
     }
 
+    /** Returns a request for the first rows of one key. */
+    public static ReadRequest drawHeadRequest(RandomGenerator random, long cut) {
+        byte[] key = KeyCodec.encodeValue(random.nextLong(8) * 9);
+        return new ReadRequest(0, key, KeyCodec.prefixEnd(key), false, 0, 1 << random.nextInt(6), cut, true);
+    }
+
     /** Returns a request for one key, a key range or everything, in either direction. */
     public static ReadRequest drawRequest(RandomGenerator random, long cut, boolean isExactCut) {
         byte[] from = random.nextInt(4) == 0 ? new byte[0] : KeyCodec.encodeValue(drawSkewed(random));

@@ -1,7 +1,6 @@
 package io.lockstep.view.memory;
 
 import io.lockstep.runtime.codec.ByteWriter;
-import io.lockstep.runtime.memory.MemoryPool;
 import io.lockstep.runtime.memory.NativeMemory;
 import java.util.Objects;
 
@@ -22,7 +21,6 @@ public final class Arena {
     private static final int CACHE_LINE_BYTES = 64;
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - Long.BYTES;
     private static final long IS_BULK = 2;
-    private static final int CACHE_DIVISOR = 12;
 
     /** Each pool has its own slabs. Blocks that are close together share TLB entries, which makes their cache misses cheaper. */
     public enum Pool {
@@ -31,7 +29,7 @@ public final class Arena {
         BULK
     }
 
-    private final MemoryPool cacheMemory;
+    private final CacheAllowance cacheAllowance;
     private final SlabPool slabs;
     private final RegionCache compactRegions;
     private final RegionCache bulkRegions;
@@ -43,7 +41,7 @@ public final class Arena {
      */
     public Arena(int slabBytes, long sharingThresholdBytes) {
         this.sharingThresholdBytes = sharingThresholdBytes;
-        cacheMemory = new MemoryPool("view_hash_caches", sharingThresholdBytes / CACHE_DIVISOR);
+        cacheAllowance = new CacheAllowance(this, sharingThresholdBytes);
         slabs = new SlabPool(slabBytes);
         compactRegions = new RegionCache(slabs);
         bulkRegions = new RegionCache(slabs);
@@ -80,14 +78,14 @@ public final class Arena {
                 + NativeMemory.getByte(address + Math.min((int) (handle >>> ADDRESS_BITS), CACHE_LINE_BYTES) - 1);
     }
 
-    /** Like {@link #prefetch} for 192 bytes of a block that is not empty, with no branch to mispredict. */
+    /** Like {@link #prefetch} for the first cache line and the last three of a block that is not empty, with no branch to mispredict. */
     public static int prefetchSmall(long handle) {
         long address = getAddress(handle);
-        int lastOffset = (int) (handle >>> ADDRESS_BITS) - 1;
+        int lastOffset = getLength(handle) - 1;
         return NativeMemory.getByte(address)
-                + NativeMemory.getByte(address + Math.min(lastOffset, CACHE_LINE_BYTES))
-                + NativeMemory.getByte(address + Math.min(lastOffset, 2 * CACHE_LINE_BYTES))
-                + NativeMemory.getByte(address + Math.min(lastOffset, 3 * CACHE_LINE_BYTES));
+                + NativeMemory.getByte(address + lastOffset)
+                + NativeMemory.getByte(address + Math.max(0, lastOffset - CACHE_LINE_BYTES))
+                + NativeMemory.getByte(address + Math.max(0, lastOffset - 2 * CACHE_LINE_BYTES));
     }
 
     /** Appends a range of a block to {@code target}. */
@@ -107,9 +105,8 @@ public final class Arena {
         return RegionAllocator.roundUpToBin(length + HEADER_BYTES);
     }
 
-    /** Returns the allowance for blocks that only speed up access to others, and are neither stored nor evicted. */
-    public MemoryPool getCacheMemory() {
-        return cacheMemory;
+    public CacheAllowance getCacheAllowance() {
+        return cacheAllowance;
     }
 
     public long getAllocatedBytes() {

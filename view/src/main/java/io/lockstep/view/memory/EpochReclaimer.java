@@ -1,9 +1,8 @@
 package io.lockstep.view.memory;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Frees a replaced block once every reader that could have loaded its handle has finished. */
@@ -15,19 +14,20 @@ public final class EpochReclaimer {
     private static final int MIN_FREES_PER_CALL = 4096;
     private static final int BACKLOG_DIVISOR = 32;
 
-    /** The retired blocks before {@code endSequence} were unreachable when {@code epoch} ended. */
-    private record Batch(long epoch, long endSequence) {}
-
-    private record DeferredTask(long epoch, Runnable task) {}
-
     private final Arena arena;
-    private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
-    private final Queue<Guard> guards = new ConcurrentLinkedQueue<>();
+
+    private final List<Guard> guards = new CopyOnWriteArrayList<>();
     private final LongArrayList retiredHandles = new LongArrayList();
-    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+    /** Pairs of an ended epoch and the number of blocks that had been retired by then, oldest first. */
+    private final LongArrayList batches = new LongArrayList();
+
     private final AtomicLong epoch = new AtomicLong();
     private long unreachableCount;
     private long freedCount;
+
+    /** No reader of an earlier epoch is running. */
+    private volatile long oldestActiveEpoch;
 
     public EpochReclaimer(Arena arena) {
         this.arena = arena;
@@ -49,33 +49,39 @@ public final class EpochReclaimer {
         retiredHandles.add(handle);
     }
 
-    /** Runs {@code task} when the blocks retired so far are freed. */
-    public void runAfterReaders(Runnable task) {
-        deferredTasks.add(new DeferredTask(epoch.get(), task));
+    /** Returns the epoch to pass to {@link #hasEpochEnded} for something that has just become unreachable. Thread-safe. */
+    public long getEpoch() {
+        return epoch.get();
+    }
+
+    /** Returns whether all readers that were running in {@code pastEpoch} have finished. Thread-safe. */
+    public boolean hasEpochEnded(long pastEpoch) {
+        return pastEpoch < oldestActiveEpoch;
     }
 
     /** Ends the current epoch and frees what no reader can still use. Only the writer calls it. */
     public void reclaim() {
-        if (retiredHandles.isEmpty() && deferredTasks.isEmpty()) {
+        if (retiredHandles.isEmpty()) {
             return;
         }
-        batches.add(new Batch(epoch.getAndIncrement(), freedCount + retiredHandles.size()));
-        long oldestEpoch = IDLE;
+        long oldestEpoch = epoch.incrementAndGet();
+        batches.add(oldestEpoch - 1);
+        batches.add(freedCount + retiredHandles.size());
         for (Guard guard : guards) {
             oldestEpoch = Math.min(oldestEpoch, guard.enteredEpoch.get());
         }
 
-        while (!batches.isEmpty() && batches.getFirst().epoch() < oldestEpoch) {
-            unreachableCount = batches.removeFirst().endSequence();
+        oldestActiveEpoch = oldestEpoch;
+        int endedLength = 0;
+        for (; endedLength < batches.size() && batches.getLong(endedLength) < oldestEpoch; endedLength += 2) {
+            unreachableCount = batches.getLong(endedLength + 1);
         }
+        batches.removeElements(0, endedLength);
         int end = (int) (unreachableCount - freedCount);
         int start = Math.max(0, end - Math.max(MIN_FREES_PER_CALL, end / BACKLOG_DIVISOR));
         arena.freeAll(retiredHandles.elements(), start, end);
         retiredHandles.removeElements(start, end);
         freedCount += end - start;
-        while (!deferredTasks.isEmpty() && deferredTasks.getFirst().epoch() < oldestEpoch) {
-            deferredTasks.removeFirst().task().run();
-        }
     }
 
     /** Keeps the blocks that one reader finds between {@link #enter} and {@link #exit} from being reused. */

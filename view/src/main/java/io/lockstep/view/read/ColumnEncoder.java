@@ -3,10 +3,13 @@ package io.lockstep.view.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.sql.type.BinaryFormat;
 import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TextFormat;
 import io.lockstep.storage.RowCodec;
+import io.lockstep.view.table.BlockAccess;
 import java.time.ZoneId;
 import java.util.UUID;
 
@@ -47,6 +50,17 @@ interface ColumnEncoder {
                         output, bytes, RowCodec.payloadOffset(bytes, offset), RowCodec.skipField(bytes, offset)));
             default -> general;
         };
+    }
+
+    /** Returns an encoder that writes the packed {@code field} instead of a null. */
+    default ColumnEncoder withDefault(byte[] field) {
+        var message = new DataRowBatch();
+        message.start(1, 1);
+        write(message, Bytes.concat(field, new byte[BlockAccess.PADDING_BYTES]));
+        var column = new ByteWriter();
+        message.writeColumns(0, column);
+        byte[] encodedDefault = column.toByteArray();
+        return (rows, fields) -> rows.writeWithDefault(fields, this, encodedDefault);
     }
 
     private static ColumnEncoder ofValues(DataRowBatch.ValueWriter writer) {

@@ -56,13 +56,41 @@ final class DataRowBatch {
     private int rowCount;
     private int columnCount;
 
-    /** Returns the offset after {@code count} encoded columns. */
-    static int skipColumns(byte[] bytes, int offset, int count) {
-        int end = offset;
-        for (int i = 0; i < count; i++) {
-            end += LENGTH_BYTES + Math.max((int) INTS.get(bytes, end), 0);
+    /** Narrows {@code rowCount} ranges of {@code columnCount} encoded columns to those of {@code fragment}. */
+    static void selectColumns(
+            byte[] bytes, ReadProgram.Fragment fragment, int columnCount, int rowCount, int[] starts, int[] ends) {
+        for (int row = 0; fragment.columnCount() < columnCount && row < rowCount; row++) {
+            starts[row] = skipColumns(bytes, starts[row], fragment.firstColumn());
+            ends[row] = skipColumns(bytes, starts[row], fragment.columnCount());
         }
-        return end;
+    }
+
+    /** Appends messages whose columns are already encoded in {@code bytes}, at ranges that are indexed by fragment and row. */
+    static void concatenateFragments(
+            byte[] bytes,
+            int[][] starts,
+            int[][] ends,
+            int fragmentCount,
+            int rowCount,
+            int columnCount,
+            ByteWriter output) {
+        int byteCount = rowCount * HEADER_BYTES + SHORT_PAYLOAD_BYTES;
+        for (int i = 0; i < fragmentCount; i++) {
+            byteCount += sumLengths(starts[i], ends[i], rowCount);
+        }
+        byte[] target = output.reserve(byteCount);
+        int end = output.size();
+        for (int row = 0; row < rowCount; row++) {
+            int start = end;
+            end += HEADER_BYTES;
+            for (int i = 0; i < fragmentCount; i++) {
+                int length = ends[i][row] - starts[i][row];
+                copyPadded(bytes, starts[i][row], target, end, length);
+                end += length;
+            }
+            writeHeader(target, start, end, columnCount);
+        }
+        output.setSize(end);
     }
 
     void start(int rows, int columns) {
@@ -82,9 +110,7 @@ final class DataRowBatch {
         int[] ends = messageEnds;
         int byteCount = 0;
         for (int row = 0, start = 0; row < rowCount; row++, start += stride) {
-            source[start] = DATA_ROW_TYPE;
-            INTS.set(source, start + 1, ends[row] - start - 1);
-            SHORTS.set(source, start + 1 + LENGTH_BYTES, (short) columnCount);
+            writeHeader(source, start, ends[row], columnCount);
             byteCount += ends[row] - start;
         }
         byte[] target = output.reserve(byteCount);
@@ -102,12 +128,12 @@ final class DataRowBatch {
     }
 
     /** Instead of {@link #finish}, appends the columns of one message without its header. */
-    void appendColumns(int row, BlockAccess target) {
+    void writeColumns(int row, ByteWriter target) {
         int start = row * stride + HEADER_BYTES;
-        target.appendBytes(messages, start, messageEnds[row] - start);
+        target.writeBytes(messages, start, messageEnds[row] - start);
     }
 
-    /** Copies results of {@link #appendColumns}. */
+    /** Copies results of {@link #writeColumns}. */
     void writeEncodedColumns(byte[] bytes) {
         byte[] target = messages;
         for (int row = 0, count = rowCount; row < count; row++) {
@@ -241,6 +267,21 @@ final class DataRowBatch {
         }
     }
 
+    /** Calls {@code encoder}, and replaces each null by a result of {@link #writeColumns}. */
+    void writeWithDefault(byte[] bytes, ColumnEncoder encoder, byte[] encodedDefault) {
+        long nullRows = 0;
+        for (int row = 0; row < rowCount; row++) {
+            nullRows |= RowCodec.isNull(bytes, fieldOffsets[row]) ? 1L << row : 0;
+        }
+        encoder.write(this, bytes);
+        for (; nullRows != 0; nullRows &= nullRows - 1) {
+            int row = Long.numberOfTrailingZeros(nullRows);
+            byte[] target = reserve(row, encodedDefault.length);
+            System.arraycopy(encodedDefault, 0, target, messageEnds[row] - LENGTH_BYTES, encodedDefault.length);
+            messageEnds[row] += encodedDefault.length - LENGTH_BYTES;
+        }
+    }
+
     /** Makes room in one message for a value of {@code length} bytes, which may move all messages. */
     private byte[] reserve(int row, int length) {
         int requiredStride = messageEnds[row] - row * stride + length + columnCount * MAX_FIXED_BYTES;
@@ -265,6 +306,28 @@ final class DataRowBatch {
         return kind == TypeKind.DATE
                 ? AsciiWriter.writeDate(target, offset, value)
                 : AsciiWriter.writeTimestamp(target, offset, value);
+    }
+
+    private static int sumLengths(int[] starts, int[] ends, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += ends[i] - starts[i];
+        }
+        return sum;
+    }
+
+    private static void writeHeader(byte[] target, int start, int end, int columnCount) {
+        target[start] = DATA_ROW_TYPE;
+        INTS.set(target, start + 1, end - start - 1);
+        SHORTS.set(target, start + 1 + LENGTH_BYTES, (short) columnCount);
+    }
+
+    private static int skipColumns(byte[] bytes, int offset, int count) {
+        int end = offset;
+        for (int i = 0; i < count; i++) {
+            end += LENGTH_BYTES + Math.max((int) INTS.get(bytes, end), 0);
+        }
+        return end;
     }
 
     /** Copies a range, and may copy some more bytes after it. */

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import io.lockstep.protocol.view.RowEncoding;
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.read.ReadProgram.Join;
@@ -15,24 +15,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The result columns that come from one lookup table, as they appear in a DataRow message. A read encodes them once for each
- * join key, and the table caches that <em>value</em> for later reads. A key that fails an inner join has an empty value.
+ * join key, and the table caches that <em>value</em> for later reads. A value is empty only if its key fails an inner join.
  * Immutable.
  */
 final class LookupEncoding {
 
     /** Programs that encode a table alike share its cache. */
-    private static final Interner<Format> FORMATS = Interners.newWeakInterner();
+    private static final Interner<List<ReadProgram.ColumnFormat>> FORMATS = Interners.newWeakInterner();
 
     /** Field {@code index} of the row of a member of the table. */
-    private record Column(int member, int index, boolean isBinary) {}
+    private record Column(int member, int index) {}
 
-    private record Format(List<Column> columns, String timeZoneId) {}
-
-    private final Format format;
+    private final Object format;
+    private final Column[] columns;
     private final ColumnEncoder[] encoders;
     private final int[] innerMembers;
 
@@ -41,17 +39,14 @@ final class LookupEncoding {
             Probe probe,
             List<Integer> columnIndexes,
             List<Field> fields,
-            RowEncoding.DataRows encoding,
+            List<ReadProgram.ColumnFormat> columnFormats,
             ColumnEncoder[] columnEncoders) {
         Map<Integer, Integer> membersBySource =
                 Arrays.stream(probe.joins()).collect(Collectors.toMap(Join::source, Join::member));
-        List<Column> columns = IntStream.range(0, fields.size())
-                .mapToObj(i -> new Column(
-                        requireNonNull(membersBySource.get(fields.get(i).source())),
-                        fields.get(i).index(),
-                        encoding.isBinary().get(columnIndexes.get(i))))
-                .toList();
-        format = FORMATS.intern(new Format(columns, encoding.timeZoneId()));
+        columns = fields.stream()
+                .map(field -> new Column(requireNonNull(membersBySource.get(field.source())), field.index()))
+                .toArray(Column[]::new);
+        format = FORMATS.intern(columnIndexes.stream().map(columnFormats::get).toList());
         encoders = columnIndexes.stream().map(index -> columnEncoders[index]).toArray(ColumnEncoder[]::new);
         innerMembers = Arrays.stream(probe.joins())
                 .filter(Join::isInner)
@@ -69,11 +64,12 @@ final class LookupEncoding {
     }
 
     /** Encodes the values of the unresolved {@code keys}, whose rows have been found, at the end of the buffer. */
-    void encodeValues(LookupBatch keys, int absentOffset, long cut, BlockAccess access, DataRowBatch messages) {
+    void encodeValues(
+            LookupBatch keys, int absentOffset, long cut, BlockAccess access, DataRowBatch messages, ByteWriter value) {
         int count = keys.getUnresolvedCount();
         messages.start(count, encoders.length);
         for (int i = 0; i < encoders.length; i++) {
-            Column column = format.columns.get(i);
+            Column column = columns[i];
             for (int key = 0; key < count; key++) {
                 messages.fieldOffsets[key] = RowCodec.skipFields(
                         access.getBytes(), keys.getUnresolvedRowOffset(key, column.member), column.index);
@@ -83,7 +79,12 @@ final class LookupEncoding {
         for (int key = 0; key < count; key++) {
             int start = access.getSize();
             if (satisfiesInnerJoins(keys, key, absentOffset)) {
-                messages.appendColumns(key, access);
+                value.resetAndTrim();
+                messages.writeColumns(key, value);
+                if (encoders.length == 0) {
+                    value.writeByte(0);
+                }
+                access.appendBytes(value.array(), 0, value.size());
             }
             keys.setValue(key, start, access.getSize(), cut);
         }

@@ -37,6 +37,8 @@ final class PageScanner {
     private final RowCursor cursor;
     private final RowBatch batch;
     private final RowEncoder rowEncoder;
+    private final HeadReader headReader;
+    private final @Nullable Page[] recentPages = new Page[RowBatch.CAPACITY];
     private long remainingOffset;
     private long remainingLimit;
     private int rowCount;
@@ -59,6 +61,7 @@ final class PageScanner {
         cursor = new RowCursor(access);
         batch = new RowBatch(access);
         rowEncoder = new RowEncoder(access, batch);
+        headReader = new HeadReader(access, cursor, batch);
     }
 
     /** Makes each page one batch, whose expressions {@code executor} evaluates, however long that takes. */
@@ -68,6 +71,11 @@ final class PageScanner {
 
     /** Appends the first rows of {@code request} at {@code cut} to {@code output}, or throws the error of one of them. */
     Page scan(ReadProgram program, IndexTables tables, ReadRequest request, long cut, ByteWriter output) {
+        int headRowCount = request.limit() > 0 ? headReader.tryRead(program, tables, request, cut, output) : 0;
+        if (headRowCount != HeadReader.DECLINED) {
+            return getLastPage(cut, headRowCount);
+        }
+        access.clearRequiredMemory();
         remainingOffset = request.offset();
         remainingLimit = request.limit();
         rowEncoder.startRead(program, Objects.requireNonNullElse(request.context(), PortableContext.NONE));
@@ -80,8 +88,19 @@ final class PageScanner {
         unitLimit = meter == null || unguardedExecutor != null
                 ? Long.MAX_VALUE
                 : meter.getTotalUnits() + WorkMeter.BUDGET_UNITS;
-        ReadRequest next = remainingLimit > 0 ? scanRows(program, tables, request, cut, output) : null;
-        return new Page(cut, rowCount, EMPTY, next);
+        ReadRequest next = scanRows(program, tables, request, cut, output);
+        return next == null ? getLastPage(cut, rowCount) : new Page(cut, rowCount, EMPTY, next);
+    }
+
+    /** The reads of one cut have few distinct results, so they share them instead of allocating. */
+    private Page getLastPage(long cut, int count) {
+        int index = count % recentPages.length;
+        Page page = recentPages[index];
+        if (page == null || page.cut() != cut || page.rowCount() != count) {
+            page = new Page(cut, count, EMPTY, null);
+            recentPages[index] = page;
+        }
+        return page;
     }
 
     private @Nullable ReadRequest scanRows(

@@ -9,7 +9,9 @@ import io.lockstep.sql.expression.Evaluator;
 import io.lockstep.sql.expression.Expression;
 import io.lockstep.sql.expression.ExpressionCompiler;
 import io.lockstep.sql.expression.Expressions;
+import io.lockstep.sql.type.SqlType;
 import io.lockstep.sql.type.TypeKind;
+import io.lockstep.storage.ByteKey;
 import io.lockstep.storage.RowCodec;
 import io.lockstep.view.table.LookupTable;
 import java.time.ZoneId;
@@ -32,14 +34,26 @@ import org.jspecify.annotations.Nullable;
  * i (i + 1). A lookup that cannot affect the result is not joined.
  */
 final class ReadProgram {
+    private static final int MAX_DEFAULT_BYTES = 64;
+
+    /** Everything that determines the bytes of a result column. */
+    record ColumnFormat(
+            Expression expression,
+            ByteKey packedDefault,
+            boolean isBinary,
+            @Nullable String timeZoneId) {}
+
     /** Field {@code index} of the row of {@code source}. */
     record Field(int source, int index) {}
 
     /** Takes the row of {@code source} from one member of a lookup table. */
     record Join(int source, int member, boolean isInner) {}
 
-    /** A search by {@code keyFields} in the table that holds lookup {@code lookupIndex}. No two probes have the same one. */
-    record Probe(int lookupIndex, Field[] keyFields, Join[] joins) {}
+    /** A search by {@code keyFields} in the table that holds lookup {@code lookupIndex}. No two probes have the same one.
+     *
+     * @param hasSingleKey whether all rows of a batch are known to have the same key
+     */
+    record Probe(int lookupIndex, Field[] keyFields, Join[] joins, boolean hasSingleKey) {}
 
     /** An expression over the combined row, of which it needs {@code inputColumns}, found at {@code inputFields}. */
     record Computation(Evaluator evaluator, int[] inputColumns, Field[] inputFields) {}
@@ -72,6 +86,9 @@ final class ReadProgram {
     /** Empty unless the encoding is {@link RowEncoding.DataRows}. */
     final ColumnEncoder[] columnEncoders;
 
+    /** One for each of the {@link #columnEncoders}. */
+    final List<ColumnFormat> columnFormats;
+
     final boolean hasComputedColumns;
     /** Whether the cost of a row can be out of proportion to its size, so that the read needs a {@link WorkMeter}. */
     final boolean isMetered;
@@ -91,6 +108,8 @@ final class ReadProgram {
     /** Indexed by the first segment of each fragment. */
     final @Nullable Fragment[] fragments;
 
+    final @Nullable HeadProgram headProgram;
+
     private final IndexLayout layout;
 
     ReadProgram(IndexLayout layout, ReadShape shape) {
@@ -99,9 +118,13 @@ final class ReadProgram {
         columnCount = shape.outputs().size();
         sourceCount = layout.lookups().size() + 1;
         combinedWidth = layout.getLookupOffset(layout.lookups().size());
-        List<Expression> outputs = shape.outputs().stream()
+        List<Expression> results = shape.outputs().stream()
                 .map(output -> Expressions.substituteColumns(output, layout.outputs()))
                 .toList();
+        // The column encoders apply the defaults.
+        List<Expression> outputs = encoding instanceof RowEncoding.DataRows
+                ? results.stream().map(ReadProgram::removeDefault).toList()
+                : results;
         Expression predicate = Expressions.substituteColumns(shape.filter(), layout.outputs());
         filter = predicate.equals(Expressions.TRUE) ? null : compileComputation(predicate);
         BitSet neededColumns = Expressions.addReferencedColumns(Expressions.getReferencedColumns(predicate), outputs);
@@ -116,8 +139,10 @@ final class ReadProgram {
         maxFieldCopies = countMaxFieldCopies(segments);
         hasComputedColumns = Arrays.stream(segments).anyMatch(segment -> segment.computation() != null);
         columnEncoders = encoding instanceof RowEncoding.DataRows dataRows
-                ? compileEncoders(outputs, dataRows)
+                ? compileEncoders(results, dataRows)
                 : new ColumnEncoder[0];
+        columnFormats =
+                encoding instanceof RowEncoding.DataRows dataRows ? listColumnFormats(results, dataRows) : List.of();
         isMetered = filter != null
                 || hasComputedColumns
                 || outputs.stream().anyMatch(output -> output.type().isArray());
@@ -128,14 +153,15 @@ final class ReadProgram {
         memoryPerRowByte = 1 + 2 * maxFieldCopies * (mayExpand ? 2 : 1);
         lookupEncodings = new LookupEncoding[layout.lookups().size()];
         fragments = new Fragment[segments.length];
-        if (encoding instanceof RowEncoding.DataRows dataRows) {
+        if (encoding instanceof RowEncoding.DataRows) {
             Set<Integer> decodedSources = listDecodedSources(outputs);
             Arrays.stream(stages)
                     .flatMap(Arrays::stream)
                     .filter(probe ->
                             Arrays.stream(probe.joins()).map(Join::source).noneMatch(decodedSources::contains))
-                    .forEach(probe -> compileLookupEncoding(probe, dataRows));
+                    .forEach(this::compileLookupEncoding);
         }
+        headProgram = encoding instanceof RowEncoding.DataRows ? HeadProgram.tryCompile(this, layout) : null;
     }
 
     /** Returns the sources with a field that is an operand, a join key, or an array, whose encoding is metered. */
@@ -153,7 +179,7 @@ final class ReadProgram {
         return Streams.concat(operands, keys, arrays).map(Field::source).collect(Collectors.toSet());
     }
 
-    private void compileLookupEncoding(Probe probe, RowEncoding.DataRows dataRows) {
+    private void compileLookupEncoding(Probe probe) {
         List<Integer> columnIndexes = new ArrayList<>();
         List<Field> fields = new ArrayList<>();
         for (int i = 0, column = 0, firstSegment = 0, firstColumn = 0;
@@ -172,10 +198,8 @@ final class ReadProgram {
             fragments[firstSegment] =
                     new Fragment(probe.lookupIndex(), firstColumn, fields.size() - firstColumn, i + 1 - firstSegment);
         }
-        if (!fields.isEmpty()) {
-            lookupEncodings[probe.lookupIndex()] =
-                    new LookupEncoding(probe, columnIndexes, fields, dataRows, columnEncoders);
-        }
+        lookupEncodings[probe.lookupIndex()] =
+                new LookupEncoding(probe, columnIndexes, fields, columnFormats, columnEncoders);
     }
 
     /** Also adds the keys of those lookups to {@code neededColumns}. */
@@ -217,7 +241,7 @@ final class ReadProgram {
             if (joins.length > 0) {
                 probesByDepth
                         .computeIfAbsent(depth, _ -> new ArrayList<>())
-                        .add(new Probe(group.getFirst(), keyFields, joins));
+                        .add(new Probe(group.getFirst(), keyFields, joins, false));
             }
         }
         return probesByDepth.values().stream()
@@ -236,13 +260,49 @@ final class ReadProgram {
         return copyCounts.values().stream().reduce(1, Math::max);
     }
 
+    private static List<ColumnFormat> listColumnFormats(List<Expression> outputs, RowEncoding.DataRows encoding) {
+        return IntStream.range(0, outputs.size())
+                .mapToObj(i -> new ColumnFormat(
+                        outputs.get(i),
+                        new ByteKey(packDefault(findDefault(outputs.get(i)))),
+                        encoding.isBinary().get(i),
+                        outputs.get(i).type().kind() == TypeKind.TIMESTAMPTZ ? encoding.timeZoneId() : null))
+                .toList();
+    }
+
     private static ColumnEncoder[] compileEncoders(List<Expression> outputs, RowEncoding.DataRows encoding) {
         ZoneId zone = ZoneId.of(encoding.timeZoneId()).normalized();
         return IntStream.range(0, outputs.size())
-                .mapToObj(i -> encoding.isBinary().get(i)
-                        ? ColumnEncoder.ofBinary(outputs.get(i).type())
-                        : ColumnEncoder.ofText(outputs.get(i).type(), zone))
+                .mapToObj(i -> {
+                    SqlType type = outputs.get(i).type();
+                    ColumnEncoder encoder = encoding.isBinary().get(i)
+                            ? ColumnEncoder.ofBinary(type)
+                            : ColumnEncoder.ofText(type, zone);
+                    Expression.Literal literal = findDefault(outputs.get(i));
+                    return literal == null ? encoder : encoder.withDefault(packDefault(literal));
+                })
                 .toArray(ColumnEncoder[]::new);
+    }
+
+    /** Returns the constant of {@code coalesce(column, constant)}, which is common after an outer join, if it is short. */
+    private static Expression.@Nullable Literal findDefault(Expression output) {
+        return output instanceof Expression.Coalesce coalesce
+                        && coalesce.operands().size() == 2
+                        && coalesce.operands().getFirst() instanceof Expression.Column
+                        && coalesce.operands().getLast() instanceof Expression.Literal literal
+                        && packDefault(literal).length <= MAX_DEFAULT_BYTES
+                ? literal
+                : null;
+    }
+
+    private static byte[] packDefault(Expression.@Nullable Literal literal) {
+        return RowCodec.encode(new Object[] {literal == null ? null : literal.value()});
+    }
+
+    private static Expression removeDefault(Expression output) {
+        return findDefault(output) == null
+                ? output
+                : ((Expression.Coalesce) output).operands().getFirst();
     }
 
     private Segment[] compileSegments(List<Expression> outputs) {

@@ -2,7 +2,9 @@ package io.lockstep.view.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.RowCodec;
+import io.lockstep.view.memory.Prefetcher;
 import io.lockstep.view.read.ReadProgram.Field;
 import io.lockstep.view.read.ReadProgram.Probe;
 import io.lockstep.view.table.BlockAccess;
@@ -28,16 +30,17 @@ final class RowBatch {
     /** Wider lookup rows are not worth caching, and are encoded only as far as the page goes. */
     private static final int MAX_ENCODED_ROW_BYTES = 512;
 
-    private static final int[] ALL_ROWS = IntStream.range(0, CAPACITY).toArray();
+    static final int[] ALL_ROWS = IntStream.range(0, CAPACITY).toArray();
 
     private final BlockAccess access;
     private final int[] keyStarts = new int[CAPACITY];
     private final int[] keyEnds = new int[CAPACITY];
     private final int[] rowEnds = new int[CAPACITY];
     private final long[] weights = new long[CAPACITY];
-    private final int[] valueStarts = new int[CAPACITY];
-    private final int[] valueEnds = new int[CAPACITY];
+
+    private final Prefetcher prefetcher = new Prefetcher();
     private final DataRowBatch encodedValues = new DataRowBatch();
+    private final ByteWriter encodedValue = new ByteWriter();
 
     /** The offset of each field of a join key, by row. */
     private int[][] keyOffsets = {};
@@ -53,6 +56,7 @@ final class RowBatch {
 
     private int size;
     private int joinedBytes;
+    private boolean hasAllValues;
 
     RowBatch(BlockAccess access) {
         this.access = access;
@@ -107,14 +111,9 @@ final class RowBatch {
             return false;
         }
         lookups[fragment.lookupIndex()].locateValues(rows, count, starts, ends);
-        if (fragment.columnCount()
-                < requireNonNull(program.lookupEncodings[fragment.lookupIndex()])
-                        .getColumnCount()) {
-            for (int i = 0; i < count; i++) {
-                starts[i] = DataRowBatch.skipColumns(access.getBytes(), starts[i], fragment.firstColumn());
-                ends[i] = DataRowBatch.skipColumns(access.getBytes(), starts[i], fragment.columnCount());
-            }
-        }
+        int columnCount =
+                requireNonNull(program.lookupEncodings[fragment.lookupIndex()]).getColumnCount();
+        DataRowBatch.selectColumns(access.getBytes(), fragment, columnCount, count, starts, ends);
         return true;
     }
 
@@ -126,6 +125,14 @@ final class RowBatch {
     @Nullable
     Object readValue(Field field, int row) {
         return RowCodec.readValue(access.getBytes(), getFieldOffset(field, row));
+    }
+
+    int getIndexKeyLength(int row) {
+        return keyEnds[row] - keyStarts[row];
+    }
+
+    void writeIndexKey(int row, ByteWriter output) {
+        output.writeBytes(access.getBytes(), keyStarts[row], getIndexKeyLength(row));
     }
 
     byte[] copyIndexKey(int row) {
@@ -145,6 +152,17 @@ final class RowBatch {
         weights[size++] = weight;
     }
 
+    /** Adds a row that has only join keys, for {@link #tryJoinEncodedValues}. */
+    void addRow(int offset) {
+        rowOffsets[size++] = offset;
+    }
+
+    /** Returns true if every row has got an encoded value from every probe. */
+    boolean tryJoinEncodedValues(ReadProgram program, Probe[][] stages, IndexTables tables, long cut) {
+        hasAllValues = true;
+        return tryRunProbes(program, stages, tables, cut, access.appendBytes(program.nullRow), true) && hasAllValues;
+    }
+
     /**
      * Waits for memory one to three times per stage, whatever the number of rows and tables.
      * Returns false if the read has missed, or the rows are too large to hold together or exceed the memory limit.
@@ -155,46 +173,65 @@ final class RowBatch {
         if (mayOverflow && !tryLoadOverflowRows(program, tables, 0)) {
             return false;
         }
-        for (Probe[] stage : program.stages) {
+        boolean isJoined = tryRunProbes(program, program.stages, tables, cut, nullRowOffset, size >= MIN_ENCODED_ROWS);
+        joinedBytes = access.getSize();
+        return isJoined && access.fitsMemoryLimit(0);
+    }
+
+    private boolean tryRunProbes(
+            ReadProgram program,
+            Probe[][] stages,
+            IndexTables tables,
+            long cut,
+            int nullRowOffset,
+            boolean prefersValues) {
+        for (Probe[] stage : stages) {
             for (Probe probe : stage) {
-                startProbe(program, probe, tables.getLookup(probe.lookupIndex()), cut);
+                startProbe(
+                        probe,
+                        tables.getLookup(probe.lookupIndex()),
+                        prefersValues ? program.lookupEncodings[probe.lookupIndex()] : null);
             }
             for (Probe probe : stage) {
-                lookups[probe.lookupIndex()].prefetchBuckets();
+                lookups[probe.lookupIndex()].addAddresses(prefetcher);
             }
+            prefetcher.loadAll();
             for (Probe probe : stage) {
                 if (!tryFinishProbe(program, probe, tables, cut, nullRowOffset)) {
                     return false;
                 }
             }
         }
-        joinedBytes = access.getSize();
-        return access.fitsMemoryLimit(0);
+        return true;
     }
 
-    private void startProbe(ReadProgram program, Probe probe, LookupTable table, long cut) {
+    private void startProbe(Probe probe, LookupTable table, @Nullable LookupEncoding encoding) {
         Field[] keyFields = probe.keyFields();
         if (keyOffsets.length < keyFields.length) {
             keyOffsets = new int[keyFields.length][CAPACITY];
         }
+        int keyRowCount = probe.hasSingleKey() ? Math.min(size, 1) : size;
         for (int i = 0; i < keyFields.length; i++) {
-            locateFields(keyFields[i], ALL_ROWS, size, keyOffsets[i]);
+            locateFields(keyFields[i], ALL_ROWS, keyRowCount, keyOffsets[i]);
         }
         LookupBatch keys = lookups[probe.lookupIndex()];
-        keys.setKeys(keyOffsets, keyFields.length, size);
-        LookupEncoding encoding = size < MIN_ENCODED_ROWS ? null : program.lookupEncodings[probe.lookupIndex()];
+        keys.setKeys(keyOffsets, keyFields.length, keyRowCount);
+        if (keyRowCount < size) {
+            keys.repeatFirstKey(size);
+        }
+
         isEncoded[probe.lookupIndex()] = encoding != null;
         // A single key is usually the page's own, whose bucket is already fetched and changes as often as it is read.
-        if (encoding != null && keys.getKeyCount() > 1 && keys.tryPrefetchSlots(table, encoding.getFormat())) {
-            keys.readSlots(cut);
+        if (encoding == null || keys.getKeyCount() < 2 || !keys.tryLocateSlots(table, encoding.getFormat())) {
+            keys.locateBuckets(table);
         }
-        keys.locateBuckets(table);
     }
 
     private boolean tryFinishProbe(ReadProgram program, Probe probe, IndexTables tables, long cut, int nullRowOffset) {
         LookupTable table = tables.getLookup(probe.lookupIndex());
         LookupBatch keys = lookups[probe.lookupIndex()];
         boolean mayOverflow = tables.getOverflow().mayHaveRows();
+        keys.readSlots(table, cut, prefetcher);
         if (!keys.tryFindRows(table, cut, nullRowOffset)) {
             return false;
         }
@@ -210,18 +247,19 @@ final class RowBatch {
         if (keys.getFoundBytes() > MAX_ENCODED_ROW_BYTES * keys.getKeyCount()
                 || (mayOverflow && hasOverflowRow(program, probe, keys))) {
             isEncoded[probe.lookupIndex()] = false;
+            hasAllValues = false;
             keys.markAllUnresolved();
             keys.locateBuckets(table);
             return tryFinishProbe(program, probe, tables, cut, nullRowOffset);
         }
         if (keys.getUnresolvedCount() > 0) {
             requireNonNull(program.lookupEncodings[probe.lookupIndex()])
-                    .encodeValues(keys, nullRowOffset, cut, access, encodedValues);
+                    .encodeValues(keys, nullRowOffset, cut, access, encodedValues, encodedValue);
         }
-        keys.locateValues(ALL_ROWS, size, valueStarts, valueEnds);
-        for (int row = 0; row < size; row++) {
-            if (valueStarts[row] == valueEnds[row]) {
-                weights[row] = 0;
+        if (keys.hasEmptyValue()) {
+            hasAllValues = false;
+            for (int row = 0; row < size; row++) {
+                weights[row] = keys.isValueEmpty(row) ? 0 : weights[row];
             }
         }
         return true;

@@ -52,6 +52,12 @@ final class ReplicaTasks {
                 pool, byteCount, work, result -> finishWork(() -> onSuccess.accept(result)), this::failWork);
     }
 
+    /** Runs {@code work}, which needs no heap, at a low priority. */
+    void runInBackground(Runnable work) {
+        runningCount++;
+        context.loop().runInBackground(Executors.callable(work, true), _ -> finishWork(() -> {}), this::failWork);
+    }
+
     void modifyTablesOffLoop(Runnable work, Runnable onSuccess) {
         setTablesOffLoop(true);
         runningCount++;

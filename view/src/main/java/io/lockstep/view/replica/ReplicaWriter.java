@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaWriter implements StreamSubscriber.Listener {
     /** One step applies about this much, so that other work on the event loop waits about a millisecond. */
-    private static final int SLICE_BYTES = 24 << 10;
+    private static final int SLICE_BYTES = 48 << 10;
 
     /** A smaller backlog is not worth two thread switches. */
     private static final int MIN_BATCH_BYTES = 4 * SLICE_BYTES;
@@ -241,7 +241,7 @@ public final class ReplicaWriter implements StreamSubscriber.Listener {
 
     private void advanceRetention() {
         if (ticksWithoutRetention > 0) {
-            tables.onTick();
+            tables.onTick(tasks::runInBackground);
         }
         for (; ticksWithoutRetention > 0; ticksWithoutRetention--) {
             retentionTask.run();

@@ -148,7 +148,7 @@ public final class BlockAccess {
     }
 
     /** Returns the buffer's array with room for {@code byteCount} more bytes; follow with {@link #setSize}. */
-    byte[] reserve(int byteCount) {
+    public byte[] reserve(int byteCount) {
         return buffer.reserve(byteCount + PADDING_BYTES);
     }
 
@@ -177,7 +177,7 @@ public final class BlockAccess {
     /** Appends the entries that block {@code id}, whose slot the reader has loaded, has at {@code cut}. */
     void appendEntries(BlockTable table, int id, long slot, long cut) {
         if (slot > 0) {
-            appendResidentEntries(slot, cut);
+            appendResidentEntries(slot, cut, Integer.MAX_VALUE);
             return;
         }
         byte[] stored = loadEvictedBlock(table, id, slot);
@@ -193,7 +193,8 @@ public final class BlockAccess {
         return lastCut;
     }
 
-    private void appendResidentEntries(long block, long cut) {
+    /** Like {@link #appendEntries}, but may stop after {@code maxBytes}, even within an entry. Returns whether it has. */
+    boolean appendResidentEntries(long block, long cut, int maxBytes) {
         int start = buffer.size();
         int maxUndoBytes = FIRST_UNDO_COPY_BYTES;
         for (int attempt = 1; !hasMissed; attempt++) {
@@ -204,17 +205,21 @@ public final class BlockAccess {
             }
             lastCut = BlockFormat.getLastCut(block);
             int entryBytes = BlockFormat.getEntryBytes(block);
-            appendRange(block, Arena.getLength(block) - entryBytes, entryBytes);
+            appendRange(
+                    block,
+                    Arena.getLength(block) - entryBytes,
+                    lastCut > cut ? entryBytes : Math.min(entryBytes, maxBytes));
             boolean hasAllUndoRecords = lastCut > cut && appendUndoRecords(block, maxUndoBytes);
             if (!BlockFormat.isUnchangedSince(block, lockWord)) {
                 buffer.setSize(start);
             } else if (lastCut <= cut
                     || versions.tryRestoreCut(buffer, start, start + entryBytes, hasAllUndoRecords, cut)) {
-                return;
+                return lastCut <= cut && entryBytes > maxBytes;
             } else {
                 maxUndoBytes = IntMath.saturatedMultiply(maxUndoBytes, UNDO_COPY_GROWTH_FACTOR);
             }
         }
+        return false;
     }
 
     /** Appends the last {@code maxBytes} of a block's undo records, and returns whether those are all. */

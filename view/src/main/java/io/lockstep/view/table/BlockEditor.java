@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.Prefetcher;
 
 /**
  * Changes one entry of a block at a time, in place and under the block's sequence lock. The entries before it move into
@@ -16,23 +17,26 @@ final class BlockEditor {
     /** A search copies this much of a large block first, because most changes are near the front. */
     private static final int FIRST_COPY_BYTES = 256;
 
-    private static final int MAX_SINGLE_COPY_BYTES = 640;
+    private static final int MAX_SINGLE_COPY_BYTES = 768;
 
-    /** What a search of a large block and a typical edit touch on either side of the end of the gap. */
-    private static final int PREFETCH_BYTES = 64;
+    /** A typical edit touches this much of the gap before the entries. */
+    private static final int PREFETCHED_GAP_BYTES = 56;
+
+    private static final int PREFETCHED_ENTRY_LINES = 6;
 
     private static final int MAX_UNDO_RESERVE_BYTES = 256;
 
     /** The entry that the last search has stopped at, in a copy of the current entries. */
     final EntryCursor entry = new EntryCursor();
 
+    private final EntryCursor neighbour = new EntryCursor();
     private final EntryCursor undoEntry = new EntryCursor();
     private final ByteWriter copiedEntries = new ByteWriter();
     private final ByteWriter undoRecords = new ByteWriter();
     private final BlockTable blocks;
     private final WriteQuota quota;
-    private final int maxEntryBytes;
 
+    private int maxEntryBytes;
     private int id;
     private long block;
     private int length;
@@ -42,27 +46,25 @@ final class BlockEditor {
     private int replacedBytes;
     private boolean wasCopied;
 
-    /** Creates an editor that leaves room for insertions while the entries take less than {@code maxEntryBytes}. */
-    BlockEditor(BlockTable blocks, WriteQuota quota, int maxEntryBytes) {
+    BlockEditor(BlockTable blocks, WriteQuota quota) {
         this.blocks = blocks;
         this.quota = quota;
-        this.maxEntryBytes = maxEntryBytes;
     }
 
-    /** Loads the cache lines that an edit is likely to touch, once the header is cached; see {@link Arena#prefetch}. */
-    static int prefetchEditedLines(long block, boolean needsUndoRecord) {
-        int entryBytes = BlockFormat.getEntryBytes(block);
-        int gapEnd = Arena.getLength(block) - entryBytes;
-        int gapStart = BlockFormat.getGapStart(block);
-        return Arena.prefetch(
-                        block,
-                        gapEnd - PREFETCH_BYTES,
-                        gapEnd + (entryBytes <= MAX_SINGLE_COPY_BYTES ? entryBytes : FIRST_COPY_BYTES))
-                + (needsUndoRecord ? Arena.prefetch(block, gapStart, gapStart + PREFETCH_BYTES) : 0);
+    /** Adds the cache lines that an edit is likely to touch. It reads the block's header. */
+    static void addEditedLines(long block, boolean needsUndoRecord, Prefetcher prefetcher) {
+        prefetcher.addLines(
+                block,
+                Arena.getLength(block) - BlockFormat.getEntryBytes(block) - PREFETCHED_GAP_BYTES,
+                PREFETCHED_ENTRY_LINES);
+        if (needsUndoRecord) {
+            prefetcher.addLines(block, BlockFormat.getGapStart(block), 2);
+        }
     }
 
-    /** Selects a resident block for one search and one {@link #replaceEntry}. */
-    void open(int blockId, long handle) {
+    /** Selects a resident block for one search and one {@link #replaceEntry}. A copy has room for entries of up to {@code splitBytes}. */
+    void open(int blockId, long handle, int splitBytes) {
+        maxEntryBytes = splitBytes;
         id = blockId;
         block = handle;
         length = Arena.getLength(handle);
@@ -90,6 +92,19 @@ final class BlockEditor {
             isFound = entry.seek(key);
         }
         return setEditedRange(entry.entryStart, isFound);
+    }
+
+    /** Returns true only if {@code key} sorts between the neighbours of the entry that {@link #seek} has found. */
+    boolean canReplaceBy(SearchKey key) {
+        neighbour.open(entry.bytes, entry.precedingStart, entry.limit);
+        if (editStart > 0 && neighbour.nextEntry() && neighbour.compareEntryKey(key) >= 0) {
+            return false;
+        }
+        neighbour.moveBefore(entry.entryEnd);
+        return entry.entryEnd == entryBytes
+                || (neighbour.nextEntry()
+                        && neighbour.entryEnd <= copiedEntries.size()
+                        && neighbour.compareEntryKey(key) > 0);
     }
 
     /** Returns whether a bucket has the key of {@code change}, whose entry is then {@link #entry}. */
@@ -156,6 +171,7 @@ final class BlockEditor {
 
     void trimBuffers(int maxBytes) {
         entry.close();
+        neighbour.close();
         undoEntry.close();
         copiedEntries.resetAndTrim(maxBytes);
         undoRecords.resetAndTrim(maxBytes);

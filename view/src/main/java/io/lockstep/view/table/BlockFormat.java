@@ -149,16 +149,20 @@ final class BlockFormat {
         return NativeMemory.getInt(Arena.getAddress(block) + ENTRY_BYTES_OFFSET);
     }
 
+    static int getLowerFenceLength(long block) {
+        return NativeMemory.getByte(Arena.getAddress(block) + 1);
+    }
+
     static boolean isWithinFences(long block, SearchKey key) {
         long address = Arena.getAddress(block);
-        return key.compareToMemory(0, address + HEADER_BYTES, NativeMemory.getByte(address + 1)) >= 0
+        return key.compareToMemory(0, address + HEADER_BYTES, getLowerFenceLength(block)) >= 0
                 && compareToUpperFence(block, key) < 0;
     }
 
     static int compareToUpperFence(long block, SearchKey key) {
         long address = Arena.getAddress(block);
         return key.compareToMemory(
-                0, address + HEADER_BYTES + NativeMemory.getByte(address + 1), NativeMemory.getByte(address + 2));
+                0, address + HEADER_BYTES + getLowerFenceLength(block), NativeMemory.getByte(address + 2));
     }
 
     private static int decodeUndoStart(int lockWord) {

@@ -6,16 +6,16 @@ import io.lockstep.view.memory.Arena;
 /**
  * What the blocks of a table hold.
  *
- * @param maxEntryBytes the size of the current entries at which a chunk splits; 0 for other blocks
+ * @param entryCount how many entries of average size make a chunk split; 0 for other blocks
  * @param memberCount the number of lookups in a bucket; 0 for other blocks
  */
-record BlockKind(Arena.Pool pool, int maxEntryBytes, int memberCount) {
+record BlockKind(Arena.Pool pool, int entryCount, int memberCount) {
 
     /** For an index on one column, whose reads and writes search a chunk for one row. */
-    static final BlockKind ROW_CHUNKS = new BlockKind(Arena.Pool.COMPACT, 512, 0);
+    static final BlockKind ROW_CHUNKS = new BlockKind(Arena.Pool.COMPACT, 10, 0);
 
-    /** Half of such a chunk holds a page of some 20 narrow rows. */
-    static final BlockKind PAGE_CHUNKS = new BlockKind(Arena.Pool.BULK, 2688, 0);
+    /** Half of such a chunk holds a page of some 20 rows. */
+    static final BlockKind PAGE_CHUNKS = new BlockKind(Arena.Pool.BULK, 46, 0);
 
     /** Immutable parts of wide rows. All other kinds have the {@link BlockFormat}. */
     static final BlockKind OVERFLOW = new BlockKind(Arena.Pool.BULK, 0, 0);

@@ -7,6 +7,7 @@ import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.memory.PaddedLong;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,19 +39,23 @@ public final class BlockTable {
     private final Arena arena;
     private final BlockKind kind;
     private final IntArrayList freeIds = new IntArrayList();
+
+    /** Removed ids that become free when {@link #retiredEpoch} ends, and those that were removed later. */
+    private final IntArrayList retiredIds = new IntArrayList();
+
+    private final IntArrayList recentlyRemovedIds = new IntArrayList();
     private final BitSet removedIds = new BitSet();
     private final BitSet dirtyIds = new BitSet();
     private final BitSet capturedIds = new BitSet();
     private final LongArrayList replacedCapturedHandles = new LongArrayList();
-    // While the writer is off the event loop, it fills the first two and the loop fills the third.
+    /** What the writer has retired while it is off the event loop. */
     private final LongArrayList unreportedHandles = new LongArrayList();
-    private final IntArrayList unreportedRemovedIds = new IntArrayList();
-    private final IntArrayList unreportedFreeIds = new IntArrayList();
 
     /** The handle of the slot array. Its own object keeps it off the cache lines that every write changes. */
     private final PaddedLong slots = new PaddedLong();
 
     private long[] diskIds;
+    private long retiredEpoch;
     private long indexBytes;
     private int idLimit;
     private int clockHand;
@@ -60,7 +65,7 @@ public final class BlockTable {
     private long dirtyBytes;
     private long replacedCapturedBytes;
 
-    /** Does not use {@code reclaimer} until it has more than {@code capacity} blocks, so any thread may restore a table. */
+    /** Retires nothing until it has more than {@code capacity} blocks, so any thread may restore a table. */
     BlockTable(EpochReclaimer reclaimer, BlockKind kind, int capacity) {
         this.kind = kind;
         this.reclaimer = reclaimer;
@@ -103,17 +108,12 @@ public final class BlockTable {
     }
 
     /**
-     * Hands the table to another thread, or takes it back. The reclaimer stays on the event loop, so what the two have
-     * to tell each other waits until then.
+     * Hands the table to another thread, or takes it back. The reclaimer stays on the event loop, so retired blocks wait until then.
      */
     public void setWriterOffLoop(boolean value) {
         isWriterOffLoop = value;
         unreportedHandles.forEach(reclaimer::retire);
         unreportedHandles.clear();
-        unreportedRemovedIds.forEach(this::freeIdAfterReaders);
-        unreportedRemovedIds.clear();
-        freeIds.addAll(unreportedFreeIds);
-        unreportedFreeIds.clear();
     }
 
     public int getIdLimit() {
@@ -165,18 +165,12 @@ public final class BlockTable {
         return arena.allocate(kind.pool(), block, offset, length);
     }
 
-    long getAvailableCacheBytes() {
-        return arena.getCacheMemory().getAvailableBytes();
+    Arena getArena() {
+        return arena;
     }
 
-    /** Returns the handle of new memory for a {@link DirectMappedCache}. */
-    long allocateCache(int length) {
-        arena.getCacheMemory().forceReserve(length);
-        return arena.allocate(Arena.Pool.COMPACT, length);
-    }
-
+    /** Frees the memory of a {@link DirectMappedCache} after its readers. */
     void retireCache(long handle) {
-        arena.getCacheMemory().release(Arena.getLength(handle));
         retireHandle(handle, false);
     }
 
@@ -245,11 +239,7 @@ public final class BlockTable {
         dirtyIds.clear(id);
         removedIds.set(id);
         diskIds[id] = 0;
-        if (isWriterOffLoop) {
-            unreportedRemovedIds.add(id);
-        } else {
-            freeIdAfterReaders(id);
-        }
+        recentlyRemovedIds.add(id);
     }
 
     /** Makes a block resident, unless it has been loaded or changed since it was read from {@code diskId}. */
@@ -375,11 +365,23 @@ public final class BlockTable {
         }
     }
 
-    private void freeIdAfterReaders(int id) {
-        reclaimer.runAfterReaders(() -> (isWriterOffLoop ? unreportedFreeIds : freeIds).push(id));
+    /** Lets later blocks take the ids that no reader still uses. The writer must hold no id of a removed block. */
+    void recycleIds() {
+        if (!retiredIds.isEmpty() && reclaimer.hasEpochEnded(retiredEpoch)) {
+            freeIds.addElements(freeIds.size(), retiredIds.elements(), 0, retiredIds.size());
+            retiredIds.clear();
+        }
+        if (retiredIds.isEmpty() && !recentlyRemovedIds.isEmpty()) {
+            retiredIds.addElements(0, recentlyRemovedIds.elements(), 0, recentlyRemovedIds.size());
+            recentlyRemovedIds.clear();
+            // The stores that made the ids unreachable must precede the load of the epoch.
+            VarHandle.fullFence();
+            retiredEpoch = reclaimer.getEpoch();
+        }
     }
 
     private int allocateId() {
+
         if (freeIds.isEmpty() && idLimit == diskIds.length) {
             growSlots();
         }

@@ -23,9 +23,6 @@ final class ChunkSplitter {
     private final EntrySorter sorter = new EntrySorter();
     private final HeadIndex heads;
 
-    /** A byte of a current entry counts as this many bytes of undo records, so that both fill a chunk at {@link #MAX_UNDO_BYTES}. */
-    private final int currentByteCost;
-
     // Indexed by version, in key order. The sums cover the earlier versions.
     private final LongArrayList costSums = new LongArrayList();
     private final IntArrayList byteSums = new IntArrayList();
@@ -36,17 +33,16 @@ final class ChunkSplitter {
 
     private final IntArrayList partEnds = new IntArrayList();
 
-    ChunkSplitter(HeadIndex heads, int maxEntryBytes) {
+    ChunkSplitter(HeadIndex heads) {
         this.heads = heads;
-        currentByteCost = Math.ceilDiv(MAX_UNDO_BYTES, maxEntryBytes);
     }
 
     /** Sorts the versions of {@code chunk}, and returns the end index of each part. */
-    IntArrayList splitChunk(BlockRewriter chunk) {
+    IntArrayList splitChunk(BlockRewriter chunk, int maxEntryBytes) {
         if (chunk.getRetainedUndoBytes() > 0) {
             sorter.sortOffsets(chunk.getBytes(), chunk.versionOffsets);
         }
-        measureVersions(chunk);
+        measureVersions(chunk, Math.ceilDiv(MAX_UNDO_BYTES, maxEntryBytes));
         partEnds.clear();
         // Halving only what is still nearly full keeps the next insertion from splitting it again.
         splitRange(0, chunk.versionOffsets.size(), MAX_UNDO_BYTES * 7 / 8);
@@ -67,7 +63,8 @@ final class ChunkSplitter {
         return keyStarts.size();
     }
 
-    private void measureVersions(BlockRewriter chunk) {
+    /** A byte of a current entry costs {@code currentByteCost} bytes of undo records, so that both fill a chunk at {@link #MAX_UNDO_BYTES}. */
+    private void measureVersions(BlockRewriter chunk, int currentByteCost) {
         int count = chunk.versionOffsets.size();
         costSums.size(count + 1);
         byteSums.size(count + 1);

@@ -3,17 +3,20 @@ package io.lockstep.view.table;
 import com.google.common.math.IntMath;
 import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.CacheAllowance;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of a cache with one slot for each hash, which readers fill and the writer sizes. It grows while keys displace
- * each other and the node's {@link Arena#getCacheMemory allowance} lasts, and is freed when nobody uses it. Resizing
+ * each other and the node's {@link CacheAllowance} lasts, and is freed when nobody uses it. Resizing
  * discards the content.
  */
 final class DirectMappedCache {
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MIN_SLOT_COUNT = 64;
+    private static final int INITIAL_SLOT_COUNT = 1024;
     private static final int GROWTH_FACTOR = 4;
 
     /** The cache grows once one in this many slots has changed its key, unless most slots are still empty. */
@@ -21,8 +24,10 @@ final class DirectMappedCache {
 
     private static final int MIN_OCCUPANCY_DIVISOR = 3;
 
-    /** Clearing this much new memory keeps the event loop for less than a millisecond. */
-    private static final int CLEARED_BYTES_PER_TICK = 2 << 20;
+    /** The first access to new memory can take milliseconds, so more than this is cleared in the background. */
+    private static final int MAX_INLINE_CLEARED_BYTES = 256 << 10;
+
+    private static final int CLEARED_BYTES_PER_TICK = 16 << 20;
 
     private static final int MAX_BYTES = 1 << 30;
     private static final int MAX_IDLE_TICKS = 600;
@@ -37,9 +42,12 @@ final class DirectMappedCache {
     }
 
     private final BlockTable blocks;
+    private final CacheAllowance allowance;
+    private final CacheAllowance.Priority priority;
     private volatile @Nullable Slots slots;
     private @Nullable Slots nextSlots;
-    private int clearedBytes;
+    private int submittedBytes;
+    private volatile int clearedBytes;
     private int idleTickCount;
 
     // Any thread writes these statistics, and a lost update does no harm.
@@ -47,8 +55,10 @@ final class DirectMappedCache {
     private int conflictCount;
     private boolean isUsed;
 
-    DirectMappedCache(BlockTable blocks) {
+    DirectMappedCache(BlockTable blocks, CacheAllowance.Priority priority) {
         this.blocks = blocks;
+        this.priority = priority;
+        allowance = blocks.getArena().getCacheAllowance();
     }
 
     /** Returns null while the cache has no memory. Thread-safe. */
@@ -76,18 +86,24 @@ final class DirectMappedCache {
     }
 
     /** Moves toward at most {@code maxCount} slots of {@code slotBytes}. Returns false if the cache is unused, and has no memory. */
-    boolean onTick(long maxCount, int slotBytes) {
-        idleTickCount = isUsed ? 0 : idleTickCount + 1;
-        if (idleTickCount > MAX_IDLE_TICKS) {
-            idleTickCount--;
+    boolean onTick(long maxCount, int slotBytes, Executor background) {
+        if (clearedBytes < submittedBytes) {
+            return true;
+        }
+        idleTickCount = isUsed ? 0 : Math.min(idleTickCount + 1, MAX_IDLE_TICKS);
+        if (idleTickCount == MAX_IDLE_TICKS || maxCount == 0 || allowance.needsRelease(priority)) {
+            isUsed = false;
             close();
-            return false;
+            return idleTickCount < MAX_IDLE_TICKS;
         }
         Slots current = slots;
         if (nextSlots == null && isUsed) {
             int limit = Math.clamp(maxCount, MIN_SLOT_COUNT, MAX_BYTES / slotBytes);
             if (current == null || current.slotBytes != slotBytes) {
-                allocateSlots(MIN_SLOT_COUNT, Math.min(limit, 16 * MIN_SLOT_COUNT), slotBytes);
+                allocateSlots(
+                        MIN_SLOT_COUNT,
+                        Math.min(limit, current == null ? INITIAL_SLOT_COUNT : current.count + MIN_SLOT_COUNT),
+                        slotBytes);
             } else if (conflictCount > current.count / CONFLICT_DIVISOR
                     && occupiedCount > current.count / MIN_OCCUPANCY_DIVISOR) {
                 allocateSlots(
@@ -96,38 +112,47 @@ final class DirectMappedCache {
         }
         isUsed = false;
         if (nextSlots != null) {
-            clearSlice(nextSlots);
+            clearSlice(nextSlots, background);
         }
         return true;
     }
 
+    /** Frees the memory. No background task may be running. */
     void close() {
         replaceSlots(null);
         if (nextSlots != null) {
-            blocks.retireCache(nextSlots.handle);
+            retireSlots(nextSlots);
             nextSlots = null;
         }
     }
 
     private void allocateSlots(int minCount, int maxCount, int slotBytes) {
-        int count = (int) Math.min(maxCount, (blocks.getAvailableCacheBytes() - CACHE_LINE_BYTES) / slotBytes);
+        int count = Math.clamp((allowance.getAvailableBytes(priority) - CACHE_LINE_BYTES) / slotBytes, 0, maxCount);
         if (count < minCount) {
             return;
         }
         while (!IntMath.isPrime(count)) {
             count--;
         }
-        long handle = blocks.allocateCache(count * slotBytes + CACHE_LINE_BYTES);
+        long handle = blocks.getArena().allocate(Arena.Pool.COMPACT, count * slotBytes + CACHE_LINE_BYTES);
+        allowance.getPool(priority).forceReserve(Arena.getLength(handle));
         long firstAddress = (Arena.getAddress(handle) + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
         nextSlots = new Slots(handle, firstAddress, count, slotBytes, Long.divideUnsigned(-1, count) + 1);
+        submittedBytes = 0;
         clearedBytes = 0;
     }
 
-    private void clearSlice(Slots next) {
-        int byteCount = Math.min(CLEARED_BYTES_PER_TICK, next.count * next.slotBytes - clearedBytes);
-        NativeMemory.clear(next.firstAddress + clearedBytes, byteCount);
-        clearedBytes += byteCount;
-        if (clearedBytes == next.count * next.slotBytes) {
+    private void clearSlice(Slots next, Executor background) {
+        int totalBytes = next.count * next.slotBytes;
+        int start = submittedBytes;
+        int end = Math.min(start + CLEARED_BYTES_PER_TICK, totalBytes);
+        submittedBytes = end;
+        Executor executor = end - start > MAX_INLINE_CLEARED_BYTES ? background : Runnable::run;
+        executor.execute(() -> {
+            NativeMemory.clear(next.firstAddress + start, end - start);
+            clearedBytes = end;
+        });
+        if (clearedBytes == totalBytes) {
             replaceSlots(next);
             nextSlots = null;
         }
@@ -139,7 +164,12 @@ final class DirectMappedCache {
         occupiedCount = 0;
         conflictCount = 0;
         if (previous != null) {
-            blocks.retireCache(previous.handle);
+            retireSlots(previous);
         }
+    }
+
+    private void retireSlots(Slots retired) {
+        allowance.getPool(priority).release(Arena.getLength(retired.handle));
+        blocks.retireCache(retired.handle);
     }
 }

@@ -61,6 +61,15 @@ final class Directory {
         return new Snapshot(root);
     }
 
+    /** Fetches each node on the way to {@code key} at once, where a binary search would wait for several of its lines in turn. */
+    void prefetchPath(SearchKey key) {
+        boolean isLeafLevel = false;
+        for (long node = root; !isLeafLevel; node = findChild(node, key)) {
+            prefetchSink += Arena.prefetch(node, 0, DirectoryNode.SEARCHED_BYTES);
+            isLeafLevel = DirectoryNode.isLeaf(node);
+        }
+    }
+
     int findBlockId(SearchKey key) {
         long node = root;
         while (!DirectoryNode.isLeaf(node)) {

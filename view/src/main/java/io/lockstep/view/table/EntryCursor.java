@@ -27,6 +27,9 @@ final class EntryCursor {
     int entryEnd;
     long weight;
 
+    /** The start of the last entry that {@link #seek} has skipped. */
+    int precedingStart;
+
     /** Starts an entry. The caller appends the key and the row, and calls {@link #writeFirstCut}. */
     static void writeHeader(ByteWriter output, int keyLength, int rowLength, long weight, long firstCut) {
         if ((keyLength | rowLength | weight) <= Byte.MAX_VALUE) {
@@ -96,6 +99,7 @@ final class EntryCursor {
             if (order >= 0) {
                 return order == 0;
             }
+            precedingStart = entryStart;
         }
         return false;
     }

@@ -3,7 +3,10 @@ package io.lockstep.view.table;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.CacheAllowance;
 import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.memory.Prefetcher;
+import java.util.concurrent.Executor;
 
 /** A table whose blocks have the {@link BlockFormat}. It applies its changes in batches, and subclasses route them to blocks. */
 public abstract sealed class EntryTable extends VersionedTable permits SortedTable, LookupTable {
@@ -14,7 +17,14 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
     /** So much of a block may be undo records and gap, besides three quarters of its entries' size, before a vacuum is worth its cost. */
     private static final int TOLERATED_OVERHEAD_BYTES = 512;
 
+    /** A header with typical fences. */
+    private static final int PREFETCHED_HEADER_BYTES = 40;
+
+    private static final int MAX_LOOKUP_SLOT_BYTES = 512;
+
     final ChangeQueue changes = new ChangeQueue();
+    final Prefetcher prefetcher = new Prefetcher();
+    final Encodings encodings;
     final BlockEditor editor;
     final BlockRewriter rewriter;
 
@@ -26,23 +36,31 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
 
     final long[] batchSlots = new long[ChangeQueue.BATCH_SIZE];
 
+    /** The {@link Keys#hashForCache} of each change's join key or leading key value. */
+    final long[] batchHashes = new long[ChangeQueue.BATCH_SIZE];
+
     @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
-    int prefetchSink;
+    private int prefetchSink;
 
     private boolean isIdle;
 
     EntryTable(EpochReclaimer reclaimer, BlockKind kind, WriteQuota quota, TableManifest manifest) {
         super(reclaimer, kind, quota, manifest);
-        editor = new BlockEditor(blocks, quota, kind.maxEntryBytes());
+        editor = new BlockEditor(blocks, quota);
         rewriter = new BlockRewriter(blocks);
+        encodings = kind.memberCount() > 0
+                ? new Encodings(blocks, CacheAllowance.Priority.GUARANTEED, MAX_LOOKUP_SLOT_BYTES)
+                : new Encodings(blocks, CacheAllowance.Priority.SPARE_MEMORY_ONLY, EncodedHead.MAX_SLOT_BYTES);
         changes.addAll(manifest.pendingChanges());
     }
 
     /** Sets {@link #batchIds} and {@link #batchSlots} for the {@code count} changes of the batch, and fetches the blocks' headers. */
     abstract void locateBatch(int count);
 
-    /** Applies a change of the batch, or returns false if {@link #findWritableBlock} fails. */
-    abstract boolean tryApplyChange(int index);
+    /** Applies the change {@code index} of {@code count}, and possibly the next. Returns how many, or 0 if {@link #findWritableBlock} fails. */
+    abstract int applyChanges(int index, int count);
+
+    abstract void invalidateEncodings(int index);
 
     /** Stores the block in {@link #rewriter} as block {@code id}. */
     abstract void storeVacuumedBlock(int id);
@@ -55,15 +73,12 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
         if (changes.isEmpty()) {
             return true;
         }
+        blocks.recycleIds();
         rebalanceBlocks();
         for (int count; !quota.isExhausted() && (count = changes.nextBatch()) > 0; ) {
             locateBatch(count);
             prefetchEditedLines(count);
-            for (int i = 0; i < count; i++) {
-                if (!tryApplyChange(i)) {
-                    changes.defer(i);
-                }
-            }
+            applyBatch(count);
             rebalanceBlocks();
         }
         changes.finishPass();
@@ -101,7 +116,13 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
     }
 
     @Override
-    void onTick() {
+    public void close() {
+        encodings.close();
+        super.close();
+    }
+
+    @Override
+    void onTick(Executor background) {
         if (isIdle) {
             trimBuffers(0);
         }
@@ -150,19 +171,41 @@ public abstract sealed class EntryTable extends VersionedTable permits SortedTab
             batchSlots[i] = batchIds[i] < 0 ? 0 : blocks.findSlot(batchIds[i]);
         }
         for (int i = 0; i < count; i++) {
-            sum += batchSlots[i] > 0 ? Arena.prefetchStart(batchSlots[i]) + blocks.prefetchState(batchIds[i]) : 0;
+            if (batchSlots[i] > 0) {
+                prefetcher.addAddress(Arena.getAddress(batchSlots[i]));
+                prefetcher.addLines(batchSlots[i], PREFETCHED_HEADER_BYTES, 1);
+                sum += blocks.prefetchState(batchIds[i]);
+            }
         }
+        prefetcher.loadAll();
         prefetchSink += sum;
     }
 
-    private void prefetchEditedLines(int count) {
-        int sum = 0;
+    private void applyBatch(int count) {
+        long deferredChanges = 0;
+        for (int i = 0; i < count; ) {
+            int appliedCount = applyChanges(i, count);
+            deferredChanges |= appliedCount == 0 ? 1L << i : 0;
+            i += Math.max(appliedCount, 1);
+        }
+        // An atomic update waits for all earlier stores, so these follow all edits.
         for (int i = 0; i < count; i++) {
-            if (batchSlots[i] > 0 && (i == 0 || batchSlots[i] != batchSlots[i - 1])) {
-                sum += BlockEditor.prefetchEditedLines(
-                        batchSlots[i], this instanceof LookupTable || changes.isRemoval(i));
+            if ((deferredChanges & (1L << i)) != 0) {
+                changes.defer(i);
+            } else if (!encodings.isEmpty()) {
+                invalidateEncodings(i);
             }
         }
-        prefetchSink += sum;
+    }
+
+    private void prefetchEditedLines(int count) {
+        for (int i = 0; i < count; i++) {
+            if (batchSlots[i] > 0 && (i == 0 || batchSlots[i] != batchSlots[i - 1])) {
+                BlockEditor.addEditedLines(
+                        batchSlots[i], this instanceof LookupTable || changes.isRemoval(i), prefetcher);
+            }
+        }
+        encodings.addSlotAddresses(batchHashes, count, prefetcher);
+        prefetcher.loadAll();
     }
 }

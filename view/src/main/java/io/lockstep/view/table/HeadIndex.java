@@ -2,7 +2,9 @@ package io.lockstep.view.table;
 
 import io.lockstep.runtime.memory.NativeMemory;
 import io.lockstep.storage.KeyCodec;
+import io.lockstep.view.memory.CacheAllowance;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.Executor;
 
 /**
  * Finds the <em>head</em> of a leading key value by its hash: the chunk where its rows start. That saves the descent of the
@@ -24,7 +26,7 @@ final class HeadIndex {
     private final boolean isDescending;
 
     HeadIndex(BlockTable blocks, boolean isDescending) {
-        cache = new DirectMappedCache(blocks);
+        cache = new DirectMappedCache(blocks, CacheAllowance.Priority.GUARANTEED);
         this.isDescending = isDescending;
     }
 
@@ -40,7 +42,12 @@ final class HeadIndex {
 
     /** Returns the end of the leading value of a key, which is at most {@code to}. */
     int findLeadingValueEnd(byte[] key, int from, int to) {
-        return KeyCodec.skipValue(key, from, to, isDescending);
+        return Math.min(to, KeyCodec.skipValue(key, from, to, isDescending));
+    }
+
+    /** Returns whether {@code key} is one whole value. */
+    boolean isLeadingValue(byte[] key) {
+        return KeyCodec.skipValue(key, 0, key.length, isDescending) == key.length;
     }
 
     /** Returns the hint for a leading value with the given {@link Keys#hashForCache}, or {@link #NO_HINT}. */
@@ -64,8 +71,8 @@ final class HeadIndex {
         }
     }
 
-    void onTick(long maxKeyCount) {
-        cache.onTick(2 * maxKeyCount, Long.BYTES);
+    void onTick(long maxKeyCount, Executor background) {
+        cache.onTick(2 * maxKeyCount, Long.BYTES, background);
     }
 
     void close() {

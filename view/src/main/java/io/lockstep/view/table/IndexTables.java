@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
@@ -205,9 +206,11 @@ public final class IndexTables {
         return hasMore;
     }
 
-    /** Resizes the caches and buffers of the tables by their recent use. Call it about ten times a second. */
-    public void onTick() {
-        tables.forEach(VersionedTable::onTick);
+    /** Resizes the caches and buffers of the tables by their recent use. Call it about ten times a second. The tables must stay open until the tasks of {@code background} have ended. */
+    public void onTick(Executor background) {
+        for (int i = 0; i < tables.size(); i++) {
+            tables.get(i).onTick(background);
+        }
     }
 
     /** Makes {@code cut} readable. All its changes have been applied. */

@@ -7,7 +7,7 @@ import com.google.common.primitives.Ints;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.storage.KeyCodec;
 import io.lockstep.storage.RowCodec;
-import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.Prefetcher;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>{@link #setKeys}
- *   <li>optionally {@link #tryPrefetchSlots} and {@link #readSlots}, which find encoded values in the {@link LookupSlots}
- *   <li>{@link #locateBuckets}, {@link #prefetchBuckets} and {@link #tryFindRows}, for the keys that are still <em>unresolved</em>
+ *   <li>{@link #tryLocateSlots} or {@link #locateBuckets}, then {@link #addAddresses}
+ *   <li>{@link #readSlots}, which finds encoded values in the {@link ValueSlots}
+ *   <li>{@link #tryFindRows}, for the keys that are still <em>unresolved</em>
  *   <li>optionally {@link #setValue} for each of those
  * </ol>
  */
@@ -61,7 +62,7 @@ public final class LookupBatch {
     /** Indexed by {@code keyIndex * memberCount + member}. */
     private int[] rowOffsets = {};
 
-    private @Nullable LookupSlots slots;
+    private @Nullable ValueSlots slots;
     private int slotBytes;
     private int rowCount;
     private int keyCount;
@@ -70,9 +71,7 @@ public final class LookupBatch {
     private int bucketCount;
     private int foundBytes;
     private boolean hasNullKey;
-
-    @SuppressWarnings("UnusedVariable") // See Arena.prefetch.
-    private int prefetchSink;
+    private boolean hasEmptyValue;
 
     public LookupBatch(BlockAccess access, int capacity) {
         checkArgument(capacity <= Byte.MAX_VALUE, "capacity %s exceeds %s", capacity, Byte.MAX_VALUE);
@@ -105,6 +104,12 @@ public final class LookupBatch {
         markAllUnresolved();
     }
 
+    /** Gives {@code count} rows the key of the first. */
+    public void repeatFirstKey(int count) {
+        rowCount = count;
+        Arrays.fill(keyIndexes, 1, count, keyIndexes[0]);
+    }
+
     /** Returns the number of distinct keys that are not null, or slightly more. */
     public int getKeyCount() {
         return keyCount;
@@ -112,6 +117,7 @@ public final class LookupBatch {
 
     public void markAllUnresolved() {
         slotBytes = 0;
+        hasEmptyValue = false;
         unresolvedCount = keyCount;
         for (int i = 0; i < keyCount; i++) {
             unresolvedKeys[i] = i;
@@ -119,8 +125,8 @@ public final class LookupBatch {
     }
 
     /** Returns false if {@code table} has no slots for {@code format} yet. */
-    public boolean tryPrefetchSlots(LookupTable table, Object format) {
-        LookupSlots found = table.findSlots(format);
+    public boolean tryLocateSlots(LookupTable table, Object format) {
+        ValueSlots found = table.encodings.findSlots(format);
         DirectMappedCache.Slots memory = found == null ? null : found.cache.useSlots();
         if (memory == null) {
             return false;
@@ -130,27 +136,27 @@ public final class LookupBatch {
         for (int i = 0; i < keyCount; i++) {
             slotAddresses[i] = memory.getAddress(cacheHashes[i]);
         }
-        int sum = 0;
-        for (int i = 0; i < keyCount; i++) {
-            sum += LookupSlots.prefetch(slotAddresses[i]);
-        }
-        prefetchSink += sum;
+
         return true;
     }
 
-    /** Resolves the keys whose slots have their value at {@code cut}, and appends those values to the buffer. */
-    public void readSlots(long cut) {
+    /** Resolves the keys whose located slots have their value at {@code cut}, appends those values to the buffer, and fetches the buckets of the others. */
+    public void readSlots(LookupTable table, long cut, Prefetcher prefetcher) {
+        if (slotBytes == 0) {
+            return;
+        }
         byte[] target = access.reserve(keyCount * slotBytes);
         byte[] keyBytes = keys.array();
         int size = access.getSize();
         int missCount = 0;
         for (int i = 0; i < keyCount; i++) {
-            long state = LookupSlots.getState(slotAddresses[i]);
-            int length = LookupSlots.tryCopyValue(
+            long state = ValueSlots.getState(slotAddresses[i]);
+            int length = ValueSlots.tryCopyValue(
                     slotAddresses[i], slotBytes, state, keyBytes, keyOffsets[i], keyOffsets[i + 1], cut, target, size);
             if (length >= 0) {
                 valueStarts[i] = size;
                 size += length;
+                hasEmptyValue |= length == 0;
                 valueEnds[i] = size;
             } else {
                 slotStates[i] = state;
@@ -159,6 +165,11 @@ public final class LookupBatch {
         }
         unresolvedCount = missCount;
         access.setSize(size);
+        if (missCount > 0) {
+            locateBuckets(table);
+            addBucketAddresses(prefetcher);
+            prefetcher.loadAll();
+        }
     }
 
     public void locateBuckets(LookupTable table) {
@@ -171,12 +182,16 @@ public final class LookupBatch {
         table.blocks.replaceIdsBySlots(bucketSlots, unresolvedCount);
     }
 
-    public void prefetchBuckets() {
-        int sum = 0;
-        for (int i = 0; i < unresolvedCount; i++) {
-            sum += bucketSlots[i] > 0 ? Arena.prefetchSmall(bucketSlots[i]) : 0;
+    /** Adds the memory of the located slots or buckets. */
+    public void addAddresses(Prefetcher prefetcher) {
+        if (slotBytes == 0) {
+            addBucketAddresses(prefetcher);
+            return;
         }
-        prefetchSink += sum;
+        for (int i = 0; i < keyCount; i++) {
+            prefetcher.addAddress(slotAddresses[i]);
+            prefetcher.addAddress(slotAddresses[i] + ValueSlots.MIN_SLOT_BYTES - 1);
+        }
     }
 
     /**
@@ -236,6 +251,7 @@ public final class LookupBatch {
         int key = unresolvedKeys[index];
         valueStarts[key] = start;
         valueEnds[key] = end;
+        hasEmptyValue |= start == end;
         if (slotBytes > 0 && key != nullKeyIndex && bucketCuts[key] <= cut && !access.hasMissed()) {
             requireNonNull(slots)
                     .tryFill(
@@ -252,12 +268,28 @@ public final class LookupBatch {
         }
     }
 
+    public boolean hasEmptyValue() {
+        return hasEmptyValue;
+    }
+
+    public boolean isValueEmpty(int row) {
+        return valueStarts[keyIndexes[row]] == valueEnds[keyIndexes[row]];
+    }
+
     /** Sets the first {@code count} {@code starts} and {@code ends} to the range of the value of each of {@code rows}. */
     public void locateValues(int[] rows, int count, int[] starts, int[] ends) {
         for (int i = 0; i < count; i++) {
             int key = keyIndexes[rows[i]];
             starts[i] = valueStarts[key];
             ends[i] = valueEnds[key];
+        }
+    }
+
+    private void addBucketAddresses(Prefetcher prefetcher) {
+        for (int i = 0; i < unresolvedCount; i++) {
+            if (bucketSlots[i] > 0) {
+                LookupTable.addBucketLines(bucketSlots[i], prefetcher);
+            }
         }
     }
 

@@ -2,22 +2,22 @@ package io.lockstep.view.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.ObjectArrays;
 import io.lockstep.protocol.layout.IndexLayout;
 import io.lockstep.protocol.stream.ChangeFormat;
 import io.lockstep.protocol.stream.ChangeReader;
 import io.lockstep.runtime.codec.ByteWriter;
 import io.lockstep.view.memory.Arena;
 import io.lockstep.view.memory.EpochReclaimer;
+import io.lockstep.view.memory.Prefetcher;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Maps a join key to the rows of all the lookups that use it, its <em>members</em>, so that they share their cache
@@ -33,9 +33,6 @@ public final class LookupTable extends EntryTable {
 
     private static final int KEYS_PER_BUCKET = 2;
 
-    /** Each change of a key invalidates one slot for each encoding. */
-    private static final int MAX_ENCODING_COUNT = 4;
-
     final int memberCount;
 
     private final int[] membersByLookupIndex;
@@ -43,8 +40,6 @@ public final class LookupTable extends EntryTable {
     private final byte[] emptyRow;
     private final ByteWriter noFences = new ByteWriter(0);
     private volatile int bucketCount;
-    private volatile LookupSlots[] encodings = {};
-    private volatile @Nullable Object requestedFormat;
 
     /** Restores a table whose members are the lookups {@code lookupIndexes}, ascending. */
     LookupTable(
@@ -90,14 +85,6 @@ public final class LookupTable extends EntryTable {
                 new TableManifest(capturedCount, diskIds, new byte[0], vacuumIds.toLongArray(), pendingChanges);
     }
 
-    @Override
-    public void close() {
-        for (LookupSlots slots : encodings) {
-            slots.cache.close();
-        }
-        super.close();
-    }
-
     static int findBucket(int hash, int count) {
         int highBit = Integer.highestOneBit(count);
         int bucket = hash & (2 * highBit - 1);
@@ -114,6 +101,12 @@ public final class LookupTable extends EntryTable {
         return offset + MEMBER_HEADER_BYTES + Math.max(getMemberRowLength(bytes, offset), 0);
     }
 
+    /** Adds the header of a resident bucket, and the entries of a typical one. */
+    static void addBucketLines(long bucket, Prefetcher prefetcher) {
+        prefetcher.addAddress(Arena.getAddress(bucket));
+        prefetcher.addLines(bucket, Arena.getLength(bucket) - 1 - 2 * Prefetcher.CACHE_LINE_BYTES, 3);
+    }
+
     int getBucketCount() {
         return bucketCount;
     }
@@ -123,72 +116,52 @@ public final class LookupTable extends EntryTable {
         return blocks.getSlot(findBucket(Keys.hash(key, 0, key.length), bucketCount));
     }
 
-    /** Returns the slots of {@code format}, which is compared by identity, or else asks the writer for them. Thread-safe. */
-    @SuppressWarnings("ReferenceEquality")
-    @Nullable
-    LookupSlots findSlots(Object format) {
-        for (LookupSlots slots : encodings) {
-            if (slots.format == format) {
-                return slots;
-            }
-        }
-        if (requestedFormat == null) {
-            requestedFormat = format;
-        }
-        return null;
-    }
-
     void queueChange(ChangeReader change, long cut) {
         queueChange(change, cut, membersByLookupIndex[change.channel() - ChangeFormat.FIRST_LOOKUP_CHANNEL]);
     }
 
     @Override
-    void onTick() {
-        super.onTick();
-        Object format = requestedFormat;
-        if (format != null && encodings.length < MAX_ENCODING_COUNT && findSlots(format) == null) {
-            encodings = ObjectArrays.concat(encodings, new LookupSlots(format, blocks));
-        }
-        requestedFormat = null;
-        for (LookupSlots slots : encodings) {
-            if (!slots.onTick(entryCount)) {
-                encodings = Arrays.stream(encodings)
-                        .filter(other -> !other.equals(slots))
-                        .toArray(LookupSlots[]::new);
-            }
-        }
+    void onTick(Executor background) {
+        super.onTick(background);
+        encodings.onTick(entryCount, background);
     }
 
     @Override
     void locateBatch(int count) {
         for (int i = 0; i < count; i++) {
-            batchIds[i] = findBucket(hashKey(changes.select(i)), bucketCount);
+            EntryCursor change = changes.select(i);
+            batchIds[i] = findBucket(hashKey(change), bucketCount);
+            batchHashes[i] = Keys.hashForCache(change.bytes, change.keyStart, change.rowStart);
         }
         loadBatchSlots(count);
     }
 
     @Override
-    boolean tryApplyChange(int index) {
+    int applyChanges(int index, int count) {
         int id = batchIds[index];
         long block = findWritableBlock(id);
         if (block == 0) {
-            return false;
+            return 0;
         }
         EntryCursor change = changes.select(index);
-        editor.open(id, block);
+        editor.open(id, block, 0);
         boolean isFound = editor.findKey(change);
         buildEntry(change, changes.getMember(index), changes.isRemoval(index), isFound);
         editor.replaceEntry(newEntry.array(), 0, newEntry.size(), change.readFirstCut(), retention);
         entryCount += Integer.signum(newEntry.size()) - (isFound ? 1 : 0);
-        for (LookupSlots slots : encodings) {
-            slots.invalidate(change.bytes, change.keyStart, change.rowStart);
-        }
+
         if (changes.isRemoval(index)) {
             scheduleVacuum(id);
         } else {
             trackOverhead(id);
         }
-        return true;
+        return 1;
+    }
+
+    @Override
+    void invalidateEncodings(int index) {
+        EntryCursor change = changes.select(index);
+        encodings.invalidate(batchHashes[index], change.bytes, change.keyStart, change.rowStart, null);
     }
 
     @Override

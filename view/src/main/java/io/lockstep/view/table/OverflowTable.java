@@ -136,6 +136,7 @@ public final class OverflowTable extends VersionedTable {
     }
 
     private int[] addBlocks(ChangeReader change) {
+        blocks.recycleIds();
         int[] blockIds = new int[Math.ceilDiv(change.valueLength(), BLOCK_BYTES)];
         for (int i = 0, offset = 0; i < blockIds.length; i++, offset += BLOCK_BYTES) {
             int length = Math.min(BLOCK_BYTES, change.valueLength() - offset);

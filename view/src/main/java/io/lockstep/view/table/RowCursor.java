@@ -20,6 +20,9 @@ public final class RowCursor {
     /** Finding a chunk empty takes about as long as copying this much. */
     private static final int SKIP_COST_BYTES = 1024;
 
+    /** {@link #openBeforeKey} expects rows of at most this size. */
+    private static final int SHORT_RANGE_BYTES = 384;
+
     private final BlockAccess access;
     private final EntryCursor entry = new EntryCursor();
     private final SearchKey from = new SearchKey();
@@ -39,6 +42,10 @@ public final class RowCursor {
     /** The handle of the current chunk if the {@link HeadIndex} has found it, so that there is no path yet; otherwise 0. */
     private long head;
 
+    /** Whether the buffer has only the first entries of the head. */
+    private boolean isHeadTruncated;
+
+    private long lastCut;
     private int chunkId;
     private int chunkStart;
     private int leafDepth;
@@ -56,27 +63,33 @@ public final class RowCursor {
     /** Positions the cursor before the first entry of {@code [lowerBound, upperBound)} in the given direction. */
     public void open(
             SortedTable source, byte[] lowerBound, byte @Nullable [] upperBound, boolean reverse, long readCut) {
-        table = source;
-        from.set(lowerBound);
+        start(source, lowerBound, reverse, readCut);
         hasUpperBound = upperBound != null;
         if (upperBound != null) {
             to.set(upperBound);
         }
-        cut = readCut;
-        isReverse = reverse;
-        retainedEnd = 0;
-        head = 0;
         if (reverse) {
             openChunk(descend(source.directory.getRoot(), 0, hasUpperBound ? to : null));
-        } else if (lowerBound.length > 0
-                && source.heads.findLeadingValueEnd(lowerBound, 0, lowerBound.length) == lowerBound.length) {
-            openHead(source, lowerBound);
+        } else if (source.heads.isLeadingValue(lowerBound)) {
+            openHead(source, lowerBound, Integer.MAX_VALUE);
         } else {
             openChunk(descend(source.directory.getRoot(), 0, from));
-        }
-        if (!reverse) {
             skipEntriesBelowRange();
         }
+    }
+
+    /** Positions the cursor before the few rows of {@code leadingValue} that are below the key in the given range of {@code bytes}. */
+    public void openBeforeKey(
+            SortedTable source, byte[] leadingValue, byte[] bytes, int keyStart, int keyEnd, long readCut) {
+        start(source, leadingValue, false, readCut);
+        hasUpperBound = true;
+        to.set(bytes, keyStart, keyEnd);
+        openHead(source, leadingValue, SHORT_RANGE_BYTES);
+    }
+
+    /** Returns the last cut that had changed any chunk which the cursor has read since it was opened. */
+    public long getLastCut() {
+        return lastCut;
     }
 
     /** Moves to the next row or marker in the range. */
@@ -124,6 +137,16 @@ public final class RowCursor {
         return entry.rowEnd;
     }
 
+    private void start(SortedTable source, byte[] lowerBound, boolean reverse, long readCut) {
+        table = source;
+        from.set(lowerBound);
+        cut = readCut;
+        isReverse = reverse;
+        retainedEnd = 0;
+        head = 0;
+        lastCut = 0;
+    }
+
     private boolean isBelowUpperBound() {
         return !hasUpperBound || entry.compareEntryKey(to) < 0;
     }
@@ -145,37 +168,56 @@ public final class RowCursor {
     }
 
     /** Opens the chunk in which the rows of the leading key value {@code key} start. */
-    private void openHead(SortedTable source, byte[] key) {
+    private void openHead(SortedTable source, byte[] key, int expectedBytes) {
         long hash = Keys.hashForCache(key, 0, key.length);
-        long bucket = source.leadingKeyLookup == null ? 0 : source.leadingKeyLookup.getBucketSlot(key);
+        long bucket = source.getLeadingKeyBucket(key);
         long hint = source.heads.findHint(hash);
         long slot = hint == HeadIndex.NO_HINT ? 0 : source.blocks.findSlot(HeadIndex.getBlockId(hint));
         prefetchSink += bucket > 0 ? Arena.prefetchSmall(bucket) : 0;
         if (slot > 0) {
-            int length = Arena.getLength(slot);
-            prefetchSink +=
-                    Arena.prefetchStart(slot) + Arena.prefetch(slot, length - HeadIndex.getEntryBytes(hint), length);
+            int entryBytes = HeadIndex.getEntryBytes(hint);
+            int gapEnd = Arena.getLength(slot) - entryBytes;
+            prefetchSink += Arena.prefetchStart(slot)
+                    + Arena.prefetch(slot, gapEnd, gapEnd + Math.min(entryBytes, expectedBytes));
         }
         if (slot > 0 && BlockFormat.isWithinFences(slot, from)) {
             head = slot;
-            copyChunk(HeadIndex.getBlockId(hint), slot);
+            chunkId = HeadIndex.getBlockId(hint);
+            copyHead(expectedBytes);
         } else {
             openChunk(descend(source.directory.getRoot(), 0, from));
             source.heads.putHint(hash, chunkId, entry.limit - chunkStart);
         }
+        skipEntriesBelowRange();
+    }
+
+    private void copyHead(int maxBytes) {
+        chunkStart = 0;
+        access.setSize(0);
+        isHeadTruncated = access.appendResidentEntries(head, cut, maxBytes);
+        lastCut = access.getLastCut();
+        if (isHeadTruncated) {
+            entry.open(access.getBytes(), 0, maxBytes - EntryCursor.MAX_HEADER_BYTES);
+            boolean isWhole = true;
+            while (isWhole) {
+                isWhole = entry.nextEntry() && entry.entryEnd <= maxBytes;
+            }
+            access.setSize(entry.entryStart);
+        }
+        openCopiedEntries();
     }
 
     /** Continues after the last entry of the head, through the directory. Returns false if the range ends there. */
     private boolean leaveHead() {
-        if (hasUpperBound && BlockFormat.compareToUpperFence(head, to) <= 0) {
+        if (!isHeadTruncated && hasUpperBound && BlockFormat.compareToUpperFence(head, to) <= 0) {
             return false;
         }
         head = 0;
-        if (entry.limit > chunkStart) {
-            entry.moveBefore(chunkStart);
-            while (entry.entryEnd < entry.limit) {
-                entry.nextEntry();
-            }
+        entry.moveBefore(chunkStart);
+        while (entry.entryEnd < entry.limit) {
+            entry.nextEntry();
+        }
+        if (entry.limit > chunkStart && entry.compareEntryKey(from) >= 0) {
             resumeKey.resetAndTrim();
             resumeKey.writeBytes(entry.bytes, entry.keyStart, entry.rowEnd - entry.keyStart);
             resumeKey.writeByte(0);
@@ -183,7 +225,7 @@ public final class RowCursor {
         }
         int id = descend(requireNonNull(table).directory.getRoot(), 0, from);
         // The ids differ only if the writer has replaced the head meanwhile.
-        if (id != chunkId) {
+        if (isHeadTruncated || id != chunkId) {
             openChunk(id);
             skipEntriesBelowRange();
         }
@@ -263,14 +305,12 @@ public final class RowCursor {
     }
 
     private void openChunk(int id) {
-        copyChunk(id, requireNonNull(table).blocks.getSlot(id));
-    }
-
-    private void copyChunk(int id, long slot) {
+        BlockTable blocks = requireNonNull(table).blocks;
         chunkId = id;
         chunkStart = retainedEnd;
         access.setSize(chunkStart);
-        access.appendEntries(requireNonNull(table).blocks, id, slot, cut);
+        access.appendEntries(blocks, id, blocks.getSlot(id), cut);
+        lastCut = Math.max(lastCut, access.getLastCut());
         openCopiedEntries();
     }
 

@@ -2,11 +2,14 @@ package io.lockstep.view.table;
 
 import io.lockstep.runtime.codec.ByteReader;
 import io.lockstep.runtime.codec.ByteWriter;
+import io.lockstep.runtime.work.BackgroundScheduler;
+import io.lockstep.storage.KeyCodec;
 import io.lockstep.view.memory.EpochReclaimer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +19,21 @@ public final class SortedTable extends EntryTable {
     /** Above every index key, because no value starts with this byte. */
     private static final int MAX_KEY_BYTE = 0xFF;
 
-    private static final int MIN_ENTRY_BYTES = 16;
+    private static final int MIN_ENTRY_BYTES = 24;
+    private static final int MAX_CHUNK_BYTES = 8 << 10;
+
+    /** The average length follows about this many recent insertions. */
+    private static final int AVERAGED_ENTRY_COUNT = 64;
 
     final Directory directory;
     final HeadIndex heads;
-
-    /** A chunk splits when its current entries exceed this size. */
-    final int maxEntryBytes;
 
     /** The lookup that joins on the leading key, if any. A read fetches its bucket together with the head. */
     @Nullable
     LookupTable leadingKeyLookup;
 
     private final SearchKey[] batchKeys = new SearchKey[ChangeQueue.BATCH_SIZE];
-    private final long[] batchHashes = new long[ChangeQueue.BATCH_SIZE];
+
     private final int[] leadingValueEnds = new int[ChangeQueue.BATCH_SIZE];
     private final int[] unlocatedIndexes = new int[ChangeQueue.BATCH_SIZE];
     private final SearchKey scratchKey = new SearchKey();
@@ -39,6 +43,10 @@ public final class SortedTable extends EntryTable {
     private final ByteWriter fences = new ByteWriter(0);
     private ChunkSplitter splitter;
     private int chunkCount;
+    private int recentEntryBytes;
+
+    /** A chunk splits when its current entries exceed this size. */
+    private int maxEntryBytes = MAX_CHUNK_BYTES;
 
     SortedTable(
             EpochReclaimer reclaimer,
@@ -47,9 +55,9 @@ public final class SortedTable extends EntryTable {
             BlockKind kind,
             boolean isLeadingKeyDescending) {
         super(reclaimer, kind, quota, manifest);
-        maxEntryBytes = kind.maxEntryBytes();
+
         heads = new HeadIndex(blocks, isLeadingKeyDescending);
-        splitter = new ChunkSplitter(heads, maxEntryBytes);
+        splitter = new ChunkSplitter(heads);
         Arrays.setAll(batchKeys, _ -> new SearchKey());
         var chunks = new DirectoryItems();
         var separators = new ByteReader(manifest.separators());
@@ -75,6 +83,7 @@ public final class SortedTable extends EntryTable {
             BitSet vacuumIndexes = new BitSet();
             ByteWriter separators = new ByteWriter();
             snapshot.forEachChunk((bound, id) -> {
+                BackgroundScheduler.yieldIfDue();
                 vacuumIndexes.set(orderedDiskIds.size(), vacuumIds.get(id));
                 orderedDiskIds.add(diskIds[id]);
                 separators.writeLengthPrefixed(bound.array(), 0, bound.size());
@@ -95,14 +104,21 @@ public final class SortedTable extends EntryTable {
         super.close();
     }
 
+    /** Returns whether {@code [from, to)} is exactly the rows of one leading key value. Thread-safe. */
+    public boolean isRangeOfLeadingValue(byte[] from, byte @Nullable [] to) {
+        return to != null && heads.isLeadingValue(from) && KeyCodec.isPrefixEnd(from, to);
+    }
+
+    /** Returns the slot of the bucket that {@link #leadingKeyLookup} has for {@code key}, or 0. Thread-safe. */
+    long getLeadingKeyBucket(byte[] key) {
+        return leadingKeyLookup == null ? 0 : leadingKeyLookup.getBucketSlot(key);
+    }
+
     @Override
-    void onTick() {
-        super.onTick();
-        if (chunkCount > 1) {
-            heads.onTick((long) chunkCount * maxEntryBytes / MIN_ENTRY_BYTES);
-        } else {
-            heads.close();
-        }
+    void onTick(Executor background) {
+        super.onTick(background);
+        heads.onTick(chunkCount > 1 ? entryCount : 0, background);
+        encodings.onTick(entryCount, background);
     }
 
     @Override
@@ -130,23 +146,29 @@ public final class SortedTable extends EntryTable {
     }
 
     @Override
-    boolean tryApplyChange(int index) {
+    int applyChanges(int index, int count) {
         SearchKey key = batchKeys[index];
         // An earlier change of the batch may have split or removed the chunk.
         int id = blocks.findSlot(batchIds[index]) != 0 ? batchIds[index] : directory.findBlockId(key);
         long block = findWritableBlock(id);
         if (block == 0) {
-            return false;
+            return 0;
         }
-        boolean isHead =
-                BlockFormat.isWithinFences(block, scratchKey.set(key.bytes, key.from, leadingValueEnds[index]));
-        editor.open(id, block);
-        editEntry(changes.select(index), changes.isRemoval(index), editor.seek(key));
+        boolean isHead = BlockFormat.getLowerFenceLength(block) <= leadingValueEnds[index] - key.from
+                || BlockFormat.isWithinFences(block, scratchKey.set(key.bytes, key.from, leadingValueEnds[index]));
+        editor.open(id, block, maxEntryBytes);
+        boolean isFound = editor.seek(key);
+        boolean isUpdate = isFound && index + 1 < count && batchIds[index + 1] == id && tryUpdateEntry(index);
+        if (!isUpdate) {
+            editEntry(changes.select(index), changes.isRemoval(index), isFound);
+        }
+
         if (isHead) {
             heads.putHint(batchHashes[index], id, editor.getEntryBytes());
         }
         if (editor.getEntryBytes() > maxEntryBytes
                 || (editor.wasCopied() && editor.getUndoBytes() > ChunkSplitter.MAX_UNDO_BYTES)) {
+            directory.prefetchPath(key);
             rewriter.loadBlock(blocks.getSlot(id), retention);
             storeRewrittenChunk(id, key, editor.wasAtFront() ? maxEntryBytes / 4 : 0);
         } else if (editor.getEntryBytes() + editor.getUndoBytes() == 0) {
@@ -154,7 +176,13 @@ public final class SortedTable extends EntryTable {
         } else if (editor.getUndoBytes() > 0 || changes.isRemoval(index)) {
             trackOverhead(id);
         }
-        return true;
+        return isUpdate ? 2 : 1;
+    }
+
+    @Override
+    void invalidateEncodings(int index) {
+        SearchKey key = batchKeys[index];
+        encodings.invalidate(batchHashes[index], key.bytes, key.from, leadingValueEnds[index], key);
     }
 
     @Override
@@ -177,14 +205,41 @@ public final class SortedTable extends EntryTable {
         lowerBound.resetAndTrim(maxBytes);
         upperBound.resetAndTrim(maxBytes);
         if (splitter.getVersionCount() > maxBytes / (2 * MIN_ENTRY_BYTES)) {
-            splitter = new ChunkSplitter(heads, maxEntryBytes);
+            splitter = new ChunkSplitter(heads);
         }
+    }
+
+    /** Applies the deletion of the found entry and the next change as one edit, if that inserts a row at the same position. */
+    private boolean tryUpdateEntry(int index) {
+        if (!changes.isRemoval(index)
+                || changes.isRemoval(index + 1)
+                || changes.select(index).weight != editor.entry.weight) {
+            return false;
+        }
+        long cut = changes.select(index).readFirstCut();
+        EntryCursor insertion = changes.select(index + 1);
+        if (insertion.readFirstCut() != cut || !editor.canReplaceBy(batchKeys[index + 1])) {
+            return false;
+        }
+        editor.replaceEntry(insertion.bytes, insertion.entryStart, insertion.entryEnd, cut, retention);
+        return true;
+    }
+
+    private void recordInsertion(int entryLength) {
+        entryCount++;
+        recentEntryBytes += recentEntryBytes == 0
+                ? entryLength * AVERAGED_ENTRY_COUNT
+                : entryLength - recentEntryBytes / AVERAGED_ENTRY_COUNT;
+        maxEntryBytes = Math.min(
+                Math.max(recentEntryBytes / AVERAGED_ENTRY_COUNT, MIN_ENTRY_BYTES)
+                        * blocks.getKind().entryCount(),
+                MAX_CHUNK_BYTES);
     }
 
     private void editEntry(EntryCursor change, boolean isRemoval, boolean isFound) {
         long cut = change.readFirstCut();
         if (!isFound && !isRemoval) {
-            entryCount++;
+            recordInsertion(change.getEntryLength());
             editor.replaceEntry(change.bytes, change.entryStart, change.entryEnd, cut, retention);
             return;
         }
@@ -207,7 +262,7 @@ public final class SortedTable extends EntryTable {
             removeEmptyChunk(id, coveredKey);
             return;
         }
-        IntArrayList partEnds = splitter.splitChunk(rewriter);
+        IntArrayList partEnds = splitter.splitChunk(rewriter, maxEntryBytes);
         lowerBound.reset();
         upperBound.reset();
         upperBound.writeByte(MAX_KEY_BYTE);

@@ -3,26 +3,28 @@ package io.lockstep.view.table;
 import io.lockstep.runtime.memory.NativeMemory;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Caches one encoding of the current rows of a {@link LookupTable}, such as the bytes that a page sends to its client. A slot's
- * address follows from the join key, so a hit costs one cache miss and no parsing. Readers fill slots, and the writer
+ * Caches one encoding of the current rows of each key of a table, such as the bytes that a page sends to its client. A slot's
+ * address follows from the key, so a hit waits for memory once and parses nothing. Readers fill slots, and the writer
  * invalidates them.
  *
  * <pre>
  * slot    long state, long cut from which the value holds, long key prefix, int value length, value, key if it exceeds its prefix
- * state   sequence number, is valid, is locked by a reader that fills it
+ * state   sequence number, has new rows before its first, is valid, is locked by a reader that fills it
  * </pre>
  *
- * A reader gets the state <em>before</em> it reads the bucket, and fills the slot only if the state is still the same. The writer
- * changes the state <em>after</em> it edits the bucket, and before it publishes the cut. So no published cut has outdated a valid
+ * A reader gets the state <em>before</em> it reads any block, and fills the slot only if the state is still the same. The writer
+ * changes the state <em>after</em> it edits the block, and before it publishes the cut. So no published cut has outdated a valid
  * slot, and nobody waits for the lock.
  */
-final class LookupSlots {
+final class ValueSlots {
 
-    static final int MAX_SLOT_BYTES = 512;
+    static final int MIN_SLOT_BYTES = 128;
 
-    private static final int MIN_SLOT_BYTES = 128;
+    private static final int SLOT_ALIGNMENT = 64;
     private static final int CUT_OFFSET = 8;
     private static final int KEY_PREFIX_OFFSET = 16;
     private static final int LENGTH_OFFSET = 24;
@@ -30,34 +32,41 @@ final class LookupSlots {
 
     private static final long IS_LOCKED = 1;
     private static final long IS_VALID = 2;
-    private static final long SEQUENCE_INCREMENT = 4;
+    private static final long HAS_NEW_FIRST_ROWS = 4;
+    private static final long SEQUENCE_INCREMENT = 8;
 
     /** Slots widen once more than one in this many values would fit only in wider ones. */
     private static final int OVERSIZED_DIVISOR = 16;
+
+    /** The statistics cover about this many recent fills. */
+    private static final int MAX_COUNTED_FILLS = 1 << 16;
 
     /** Identifies the encoding. */
     final Object format;
 
     final DirectMappedCache cache;
 
+    private final int maxSlotBytes;
     private int slotBytes = MIN_SLOT_BYTES;
 
     // Any thread writes these statistics, and a lost update does no harm.
     private int fillCount;
     private int oversizedCount;
+    private int maxRequiredBytes;
 
-    LookupSlots(Object format, BlockTable blocks) {
+    ValueSlots(Object format, DirectMappedCache cache, int maxSlotBytes) {
         this.format = format;
-        cache = new DirectMappedCache(blocks);
-    }
-
-    /** Fetches the first two cache lines of a slot; see {@link Arena#prefetch}. */
-    static int prefetch(long address) {
-        return NativeMemory.getByte(address) + NativeMemory.getByte(address + MIN_SLOT_BYTES - 1);
+        this.cache = cache;
+        this.maxSlotBytes = maxSlotBytes;
     }
 
     static long getState(long address) {
         return NativeMemory.getLongAcquire(address);
+    }
+
+    /** Returns whether a value lacks rows that sort before its own; see {@link #invalidate}. */
+    static boolean hasNewFirstRows(long state) {
+        return (state & HAS_NEW_FIRST_ROWS) != 0;
     }
 
     /**
@@ -79,7 +88,7 @@ final class LookupSlots {
         if ((state & IS_VALID) == 0
                 || NativeMemory.getLong(address + KEY_PREFIX_OFFSET) != Keys.getPrefix(key, from, to)
                 || NativeMemory.getLong(address + CUT_OFFSET) > cut
-                || Integer.toUnsignedLong(length) + keyLength > slotBytes - HEADER_BYTES) {
+                || length + keyLength > slotBytes - HEADER_BYTES) {
             return -1;
         }
         NativeMemory.copyToArray(address + HEADER_BYTES, target, offset, length + keyLength);
@@ -106,17 +115,20 @@ final class LookupSlots {
         int requiredBytes = HEADER_BYTES + length + keyLength;
         fillCount++;
         if (requiredBytes > capacityBytes) {
-            oversizedCount += requiredBytes <= MAX_SLOT_BYTES ? 1 : 0;
+            if (requiredBytes <= maxSlotBytes) {
+                oversizedCount++;
+                maxRequiredBytes = Math.max(maxRequiredBytes, requiredBytes);
+            }
             return;
         }
-        long lockedState = ((state + SEQUENCE_INCREMENT) & ~IS_VALID) | IS_LOCKED;
+        long lockedState = (state & -SEQUENCE_INCREMENT) + SEQUENCE_INCREMENT + IS_LOCKED;
         if ((state & IS_LOCKED) != 0 || !NativeMemory.compareAndSetLong(address, state, lockedState)) {
             return;
         }
         VarHandle.storeStoreFence();
         long keyPrefix = Keys.getPrefix(key, from, to);
         long previousPrefix = NativeMemory.getLong(address + KEY_PREFIX_OFFSET);
-        if (previousPrefix != keyPrefix || (state & IS_VALID) != 0) {
+        if (previousPrefix != keyPrefix || (keyLength > 0 && (state & (IS_VALID | HAS_NEW_FIRST_ROWS)) == IS_VALID)) {
             cache.recordNewKey(previousPrefix == 0);
         }
         NativeMemory.setLong(address + CUT_OFFSET, cut);
@@ -132,31 +144,54 @@ final class LookupSlots {
         }
     }
 
-    /** Follows each change of a key. It changes the state even for another key's value, because a reader may be about to replace that. */
-    void invalidate(byte[] key, int from, int to) {
+    /**
+     * Follows each change of the key with {@code hash} and {@code keyPrefix}. It changes the state even for another key's value,
+     * because a reader may be about to replace that.
+     *
+     * @param entryKey the changed row, if each value starts with a byte length and the index key of its first row. A change before
+     *     that row leaves the value valid for its own rows.
+     */
+    void invalidate(long hash, long keyPrefix, @Nullable SearchKey entryKey) {
         DirectMappedCache.Slots slots = cache.getSlots();
         if (slots == null) {
             return;
         }
-        long address = slots.getAddress(Keys.hashForCache(key, from, to));
+        long address = slots.getAddress(hash);
         long state;
-        long clearedFlag;
+        long nextState;
         do {
             state = getState(address);
-            clearedFlag =
-                    NativeMemory.getLong(address + KEY_PREFIX_OFFSET) == Keys.getPrefix(key, from, to) ? IS_VALID : 0;
-        } while (!NativeMemory.compareAndSetLong(address, state, (state + SEQUENCE_INCREMENT) & ~clearedFlag));
+            nextState = state + SEQUENCE_INCREMENT;
+            if ((state & IS_VALID) != 0 && NativeMemory.getLong(address + KEY_PREFIX_OFFSET) == keyPrefix) {
+                nextState = entryKey != null && precedesFirstRow(entryKey, address)
+                        ? nextState | HAS_NEW_FIRST_ROWS
+                        : nextState & ~IS_VALID;
+            }
+        } while (!NativeMemory.compareAndSetLong(address, state, nextState));
     }
 
     /** Returns false if no reader uses this encoding any more. */
-    boolean onTick(long keyCount) {
+    boolean onTick(long maxKeyCount, Executor background) {
         DirectMappedCache.Slots slots = cache.getSlots();
-        if (slots != null && slots.slotBytes() == slotBytes && oversizedCount > fillCount / OVERSIZED_DIVISOR) {
-            slotBytes = Math.min(2 * slotBytes, MAX_SLOT_BYTES);
+        if (slots == null || slots.slotBytes() != slotBytes) {
+            oversizedCount = 0;
+        } else if (oversizedCount > fillCount / OVERSIZED_DIVISOR) {
+            slotBytes = Math.clamp(
+                    (maxRequiredBytes + maxRequiredBytes / 16 + SLOT_ALIGNMENT) & -SLOT_ALIGNMENT,
+                    slotBytes,
+                    maxSlotBytes);
         }
-        fillCount = 0;
-        oversizedCount = 0;
-        return cache.onTick(2 * keyCount, slotBytes);
+        if (fillCount > MAX_COUNTED_FILLS) {
+            fillCount /= 2;
+            oversizedCount /= 2;
+        }
+        return cache.onTick(2 * maxKeyCount, slotBytes, background);
+    }
+
+    private static boolean precedesFirstRow(SearchKey entryKey, long address) {
+        // A reader may be overwriting the slot, so the length is not trusted.
+        int length = Math.clamp(NativeMemory.getByte(address + HEADER_BYTES), 0, EncodedHead.MAX_FIRST_KEY_BYTES);
+        return entryKey.compareToMemory(0, address + HEADER_BYTES + 1, length) < 0;
     }
 
     private static int getStoredKeyLength(int keyLength) {

@@ -3,6 +3,7 @@ package io.lockstep.view.table;
 import io.lockstep.view.memory.EpochReclaimer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** The writer's side of a table: it applies changes to blocks and vacuums them.  */
@@ -48,7 +49,7 @@ public abstract sealed class VersionedTable permits EntryTable, OverflowTable {
     void finishPass() {}
 
     /** Resizes the caches and buffers. */
-    void onTick() {}
+    void onTick(Executor background) {}
 
     public BlockTable getBlocks() {
         return blocks;

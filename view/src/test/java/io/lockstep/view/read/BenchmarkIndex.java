@@ -46,6 +46,7 @@ final class BenchmarkIndex {
                         List.of(lookups),
                         createPlan(types).expressions()),
                 reclaimer);
+        replica.renewsQuota = true;
     }
 
     /** Returns a lookup by the integer in spine column {@code referenceColumn}. */

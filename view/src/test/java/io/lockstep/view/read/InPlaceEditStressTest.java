@@ -34,6 +34,7 @@ class InPlaceEditStressTest {
     private static final int PRODUCT_COUNT = 7;
     private static final int ORDER_COUNT = 60;
     private static final int RETAINED_CUT_COUNT = 100;
+    private static final int CUTS_PER_DELETION = 10;
     private static final int CUTS_PER_TICK = 16;
     private static final List<SqlType> TYPES =
             List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.BIGINT, SqlType.TEXT, SqlType.TEXT);
@@ -70,12 +71,10 @@ class InPlaceEditStressTest {
         }
     }
 
-    /** Each cut adds the order with its number, deletes the oldest one and renames a product. */
+    /** Each cut adds the order with its number, and renames a product. Some delete the oldest orders. */
     private void applyCut(long cut) {
         orders.addOrder(1, createOrder(cut));
-        if (cut > ORDER_COUNT) {
-            orders.addOrder(-1, createOrder(cut - ORDER_COUNT));
-        }
+        LongStream.range(getOldestId(cut - 1), getOldestId(cut)).forEach(id -> orders.addOrder(-1, createOrder(id)));
         orders.putLookup(0, cut % PRODUCT_COUNT, createName(cut));
         orders.replica.applyCut(List.of(orders.takeFrame(cut)));
         if (cut % CUTS_PER_TICK == 0) {
@@ -110,12 +109,16 @@ class InPlaceEditStressTest {
 
     private static byte[] computePage(long customer, int limit, long cut) {
         List<Object[]> rows = new ArrayList<>();
-        for (long id = cut; id > cut - ORDER_COUNT && rows.size() < limit; id--) {
+        for (long id = cut; id >= getOldestId(cut) && rows.size() < limit; id--) {
             if (id % CUSTOMER_COUNT == customer) {
                 rows.add(ObjectArrays.concat(createOrder(id), createName(cut - (cut - id) % PRODUCT_COUNT)));
             }
         }
         return PageScannerTest.encodeDataRows(rows, TYPES, false);
+    }
+
+    private static long getOldestId(long cut) {
+        return Math.max(1, cut - cut % CUTS_PER_DELETION - ORDER_COUNT);
     }
 
     private static Object[] createOrder(long id) {

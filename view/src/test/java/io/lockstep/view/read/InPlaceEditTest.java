@@ -10,9 +10,12 @@ import io.lockstep.sql.type.SqlType;
 import io.lockstep.storage.PackedRows;
 import io.lockstep.view.ViewModel;
 import io.lockstep.view.memory.Arena;
+import io.lockstep.view.memory.CacheAllowance;
 import io.lockstep.view.memory.EpochReclaimer;
 import io.lockstep.view.table.BlockTable;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -67,16 +70,35 @@ class InPlaceEditTest {
             orders.putLookup(0, id, id);
         }
         applyCut();
-        MemoryPool cacheMemory = replica.arena.getCacheMemory();
+        MemoryPool cacheMemory = replica.arena.getCacheAllowance().getPool(CacheAllowance.Priority.GUARANTEED);
         var shape = new ReadShape(0, List.of(2), new RowEncoding.DataRows(List.of(false), "UTC"));
         for (int tick = 0; tick < 10; tick++) {
             replica.read(shape, ReadRequest.ofPartition(0, ViewModel.START_CUT));
-            replica.tables.onTick();
+            replica.tables.onTick(Runnable::run);
         }
         assertThat(cacheMemory.getReservedBytes()).isBetween(5000L * 128, 5000L * 300);
 
-        IntStream.range(0, 1000).forEach(_ -> replica.tables.onTick());
+        IntStream.range(0, 1000).forEach(_ -> replica.tables.onTick(Runnable::run));
         assertThat(cacheMemory.getReservedBytes()).isZero();
+    }
+
+    /** A batch of changes holds the ids of its chunks, so the id of a split one must not name another chunk before the batch ends. */
+    @Test
+    void keepsRowsSortedIfReadersFinishDuringPass() {
+        long[] customers = new Random(1).longs(20_000, 0, 200).toArray();
+        IntStream.range(0, customers.length).forEach(id -> orders.addOrder(1, customers[id], (long) id));
+        replica.tables.addFrame(orders.takeFrame(cut));
+
+        replica.tables.applyPendingChanges(1, () -> {
+            reclaimer.reclaim();
+            return true;
+        });
+
+        var shape = new ReadShape(0, List.of(0), new RowEncoding.StoredRows());
+        assertThat(PackedRows.decode(replica.read(shape, ReadRequest.ofPartition(0, cut))).stream()
+                        .mapToLong(row -> (Long) row[0])
+                        .toArray())
+                .isEqualTo(Arrays.stream(customers).sorted().toArray());
     }
 
     private void applyCut() {

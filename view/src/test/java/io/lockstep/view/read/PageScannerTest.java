@@ -174,7 +174,7 @@ class PageScannerTest {
         List<SqlType> types = ViewModel.QUERY.types();
         List<List<Integer>> projections = List.of(
                 IntStream.range(0, types.size()).boxed().toList(),
-                List.of(3, 0, 4, 7, 3),
+                List.of(2, 3, 0, 1, 4, 7, 3, 5),
                 random.ints(4, 0, types.size()).boxed().toList());
 
         for (long cut = ViewModel.START_CUT; cut <= 100; cut++) {
@@ -183,9 +183,11 @@ class PageScannerTest {
             if (cut % 20 == 0) {
                 replica.checkpointAndEvict();
             }
-            for (int i = 0; i < 12; i++) {
+            for (int i = 0; i < 60; i++) {
                 long readCut = Math.max(ViewModel.START_CUT, cut - random.nextInt(3));
-                ReadRequest request = ViewModel.drawRequest(random, readCut, true);
+                ReadRequest request = i < 8
+                        ? ViewModel.drawRequest(random, readCut, true)
+                        : ViewModel.drawHeadRequest(random, readCut);
                 List<Integer> columns = projections.get(random.nextInt(projections.size()));
                 boolean isBinary = random.nextBoolean();
                 var shape = new ReadShape(

@@ -43,6 +43,9 @@ final class TestTables implements BlockSource {
     private final Map<Long, byte[]> storedBlocks = new ConcurrentHashMap<>();
     private long nextDiskId = 1;
 
+    /** Whether a cut is applied in one pass, as a batch off the event loop is. */
+    boolean renewsQuota;
+
     TestTables(IndexLayout layout) {
         this(layout, new EpochReclaimer(new Arena(4 << 20, Long.MAX_VALUE)));
     }
@@ -65,8 +68,9 @@ final class TestTables implements BlockSource {
     }
 
     void applyCut(List<Frame> frames) {
-        for (Frame frame : frames) {
-            applyFrames(List.of(frame));
+        for (int i = 0; i < frames.size(); i++) {
+            tables.addFrame(frames.get(i));
+            applyPendingChanges();
             reclaimer.reclaim();
         }
         tables.publish(frames.getLast().cut());
@@ -86,7 +90,11 @@ final class TestTables implements BlockSource {
 
     private void applyFrames(List<Frame> frames) {
         frames.forEach(tables::addFrame);
-        while (!tables.applyPendingChanges(QUOTA_BYTES, () -> false)) {
+        applyPendingChanges();
+    }
+
+    private void applyPendingChanges() {
+        while (!tables.applyPendingChanges(QUOTA_BYTES, renewsQuota ? () -> true : () -> false)) {
             loadMissingBlocks();
         }
     }
@@ -103,7 +111,7 @@ final class TestTables implements BlockSource {
         while (tables.vacuum(128, QUOTA_BYTES)) {
             loadMissingBlocks();
         }
-        tables.onTick();
+        tables.onTick(Runnable::run);
         reclaimer.reclaim();
     }
 

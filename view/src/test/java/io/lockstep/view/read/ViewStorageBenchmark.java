@@ -36,7 +36,7 @@ import org.openjdk.jmh.annotations.Warmup;
  */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.SingleShotTime)
-@Warmup(iterations = 15, batchSize = 1000)
+@Warmup(iterations = 25, batchSize = 1000)
 @Measurement(iterations = 15, batchSize = 1000)
 @Fork(
         value = 1,
@@ -67,10 +67,13 @@ public class ViewStorageBenchmark {
     @Param({"false", "true"})
     public boolean isBinary;
 
-    private final EpochReclaimer reclaimer = new EpochReclaimer(new Arena(32 << 20, Long.MAX_VALUE));
-    private final GuardedReader reader =
-            new GuardedReader(reclaimer, false, GuardedReader.DEFAULT_MEMORY_BYTES, TuningConfig.DEFAULT);
+    /** What a node of 24g gives its views. At 2048 the data fit, but no encoded heads do. */
+    @Param("6144")
+    public int memoryMebibytes;
+
     private final ByteWriter output = new ByteWriter();
+    private EpochReclaimer reclaimer;
+    private GuardedReader reader;
     private MarketplaceViews views;
     private PageType history;
     private List<PageType> pages;
@@ -79,6 +82,8 @@ public class ViewStorageBenchmark {
 
     @Setup
     public void loadOrders() {
+        reclaimer = new EpochReclaimer(new Arena(32 << 20, (long) memoryMebibytes << 20));
+        reader = new GuardedReader(reclaimer, false, GuardedReader.DEFAULT_MEMORY_BYTES, TuningConfig.DEFAULT);
         views = new MarketplaceViews(customerCount, reclaimer);
         double orderCount = 0;
         long applyNanos = 0;
@@ -128,6 +133,10 @@ public class ViewStorageBenchmark {
 
     private List<List<Frame>> takeFrames() {
         views.finishCut();
+        while (reclaimer.getArena().needsSpareSlab()) {
+            // A node does this on another thread.
+            reclaimer.getArena().addSpareSlab();
+        }
         return views.indexes.stream()
                 .map(index -> List.of(index.takeFrame(cut)))
                 .toList();

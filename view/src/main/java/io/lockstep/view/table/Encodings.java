@@ -1,0 +1,86 @@
+package io.lockstep.view.table;
+
+import com.google.common.collect.ObjectArrays;
+import io.lockstep.view.memory.CacheAllowance;
+import io.lockstep.view.memory.Prefetcher;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link ValueSlots} of one table: one for each of the few encodings that its readers use. */
+final class Encodings {
+
+    /** Each change of a key invalidates one slot for each encoding. */
+    private static final int MAX_COUNT = 4;
+
+    private final BlockTable blocks;
+    private final CacheAllowance.Priority priority;
+    private final int maxSlotBytes;
+    private volatile ValueSlots[] slotsByEncoding = {};
+    private volatile @Nullable Object requestedFormat;
+
+    Encodings(BlockTable blocks, CacheAllowance.Priority priority, int maxSlotBytes) {
+        this.blocks = blocks;
+        this.priority = priority;
+        this.maxSlotBytes = maxSlotBytes;
+    }
+
+    /** Returns the slots of {@code format}, which is compared by identity, or else asks the writer for them. Thread-safe. */
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable
+    ValueSlots findSlots(Object format) {
+        for (ValueSlots slots : slotsByEncoding) {
+            if (slots.format == format) {
+                return slots;
+            }
+        }
+        if (requestedFormat == null) {
+            requestedFormat = format;
+        }
+        return null;
+    }
+
+    boolean isEmpty() {
+        return slotsByEncoding.length == 0;
+    }
+
+    /** Adds the slots that {@link #invalidate} will touch for the first {@code count} {@code hashes}. */
+    void addSlotAddresses(long[] hashes, int count, Prefetcher prefetcher) {
+        for (ValueSlots slots : slotsByEncoding) {
+            DirectMappedCache.Slots memory = slots.cache.getSlots();
+            for (int i = 0; memory != null && i < count; i++) {
+                prefetcher.addAddress(memory.getAddress(hashes[i]));
+            }
+        }
+    }
+
+    /** See {@link ValueSlots#invalidate}. */
+    void invalidate(long hash, byte[] key, int from, int to, @Nullable SearchKey entryKey) {
+        for (ValueSlots slots : slotsByEncoding) {
+            slots.invalidate(hash, Keys.getPrefix(key, from, to), entryKey);
+        }
+    }
+
+    void onTick(long maxKeyCount, Executor background) {
+        Object format = requestedFormat;
+        if (format != null && slotsByEncoding.length < MAX_COUNT && findSlots(format) == null) {
+            var added = new ValueSlots(format, new DirectMappedCache(blocks, priority), maxSlotBytes);
+            added.cache.useSlots();
+            slotsByEncoding = ObjectArrays.concat(slotsByEncoding, added);
+        }
+        requestedFormat = null;
+        for (ValueSlots slots : slotsByEncoding) {
+            if (!slots.onTick(maxKeyCount, background)) {
+                slotsByEncoding = Arrays.stream(slotsByEncoding)
+                        .filter(other -> !other.equals(slots))
+                        .toArray(ValueSlots[]::new);
+            }
+        }
+    }
+
+    void close() {
+        for (ValueSlots slots : slotsByEncoding) {
+            slots.cache.close();
+        }
+    }
+}
