@@ -48,6 +48,7 @@ final class DeferredReplies {
     private final List<UndoAction> undoActions = new ArrayList<>();
     private long reservedBytes;
     private boolean lacksMemory;
+    private boolean hasWidePadding;
 
     DeferredReplies(Session session) {
         this.session = session;
@@ -68,6 +69,7 @@ final class DeferredReplies {
     void add(Portal portal, String command, WriteOutcome outcome) {
         replies.add(new Reply(
                 output.defer(), portal.statement(), portal.formats(), portal.isUndescribed(), command, outcome));
+        hasWidePadding |= portal.statement().hasWidePadding();
         // The queued write keeps its parameters after the portal is closed, unless it is sent at once.
         long byteCount = BYTES_PER_REPLY + portal.parameterBytes();
         lacksMemory = isFull() || !session.connection().memory().tryReserve(byteCount);
@@ -91,7 +93,7 @@ final class DeferredReplies {
         }
         return request.handleCompose((_, failure) -> {
             int replyCount = countSucceeded(failure != null && isImplicitCommit);
-            if (sumReturnedBytes(replyCount) > MAX_UNMETERED_BYTES) {
+            if (hasWidePadding || sumReturnedBytes(replyCount) > MAX_UNMETERED_BYTES) {
                 return encodeAndWriteReplies(replyCount).thenCompose(_ -> request);
             }
             writeReplies(replyCount, List.of());
@@ -204,6 +206,7 @@ final class DeferredReplies {
             session.connection().memory().release(reservedBytes);
             reservedBytes = 0;
             lacksMemory = false;
+            hasWidePadding = false;
         }
     }
 }

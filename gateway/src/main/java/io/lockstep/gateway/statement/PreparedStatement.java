@@ -13,6 +13,7 @@ import io.lockstep.sql.plan.Command;
 import io.lockstep.sql.plan.ResultColumn;
 import io.lockstep.sql.plan.SessionCommand;
 import io.lockstep.sql.type.SqlType;
+import io.lockstep.sql.type.TypeKind;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -20,9 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement as one client has prepared it. Its parameter and result types stay fixed across schema changes. */
 public final class PreparedStatement {
+    private static final int MAX_NARROW_PADDING = 256;
+
     private final ParsedStatement parsed;
     private final @Nullable List<ResultColumn> columns;
     private final boolean isWrite;
+    private final boolean hasWidePadding;
     private CompiledStatement compiled;
     private FormatCodes lastFormats = FormatCodes.TEXT;
 
@@ -30,6 +34,7 @@ public final class PreparedStatement {
         this.parsed = parsed;
         this.compiled = compiled;
         this.columns = columns;
+        this.hasWidePadding = hasWidePadding(columns());
         this.isWrite = compiled.command() instanceof Command.Write;
     }
 
@@ -70,6 +75,20 @@ public final class PreparedStatement {
                         || command instanceof SessionCommand.RollbackToSavepoint)) {
             throw new SqlException(Transaction.FAILED);
         }
+    }
+
+    /** Returns whether a result value can be far longer than its stored form, which lacks the padding of {@code char(n)}. */
+    boolean hasWidePadding() {
+        return hasWidePadding;
+    }
+
+    private static boolean hasWidePadding(List<ResultColumn> resultColumns) {
+        for (ResultColumn column : resultColumns) {
+            if (column.type().kind() == TypeKind.BPCHAR && column.type().getPublicTypmod() > MAX_NARROW_PADDING) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isWrite() {

@@ -231,6 +231,18 @@ class CostlyStatementIT {
     }
 
     @Test
+    void returnedRowsThatAreLargeOnlyWithTheirPaddingAreRefused() throws Exception {
+        runSessions(1, (_, statement) -> {
+            statement.execute(
+                    "CREATE TABLE padded (id int, number int, text char(10000000), PRIMARY KEY (id, number))");
+            statement.execute("BEGIN");
+            String insert = "INSERT INTO padded VALUES " + joinNumbered("(1, %d, 'a')", ", ", 200) + " RETURNING text";
+            assertThat(getSqlState(statement, insert)).isEqualTo(SqlState.OUT_OF_MEMORY);
+        });
+        awaitReleasedMemory();
+    }
+
+    @Test
     void heldResultsOfAllSessionsShareOnePool() throws Exception {
         String declaration =
                 "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('a', 30000) FROM generate_series(1, 1000)";
